@@ -12,4 +12,16 @@ commands explains that. If the response was only delayed, the grant stayed remov
 
 v0.2.0 has it too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/resent_grant_reverts_later_change.sh`
+**Partial fix.** The command reads the catalog's revision first, and sends it with every try. Each replica keeps in memory the revision at
+which it last applied each such log entry. A leader that has applied an equal entry after the command's revision answers without logging
+another. That is right even if another administrator sent the equal one. It covers the six methods above and `SetBackupSchedule`.
+`TestResentAccessChangesDoNotRevertLaterOnes` and `TestResentSettingsDoNotRevertLaterOnes` were seen to fail without it. The tester's script
+passed, also with a restart of the catalog before the second try. Cost: one more round trip for those commands. No stored format changes.
+
+A request ID in the log would be exact, but needs a feature level. Not resending would fail commands at each change of leader.
+
+**What remains.** A leader of v0.2.0 or earlier applies every try, which the script now shows with v0.1.0, and those releases' commands send no
+revision. From reading: so does a leader that got the first try's effect from a snapshot, or restarted without replaying its entry. The check is
+also not atomic with the proposal, so a first try that commits between them is not detected.
+
+**Test.** `test/bugs/testdata/rollouts/earlier_leader_applies_resent_grant.sh`

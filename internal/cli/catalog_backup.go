@@ -142,7 +142,7 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 		if !isEnabling && !disable {
 			return app.printBackupStatus(ctx, cluster, false)
 		}
-		if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
+		if _, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
 			return err
 		}
 		if err := app.printBackupStatus(ctx, cluster, isEnabling); err != nil {

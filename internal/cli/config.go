@@ -36,7 +36,7 @@ func newConfigCommand(app *application) *cobra.Command {
 				return err
 			}
 			request := &protocol.SetSettingsRequest{Assignments: assignments}
-			updated, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetSettings, request)
+			updated, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetSettings, request)
 			if err != nil {
 				return err
 			}

@@ -83,7 +83,7 @@ func newGCPauseCommand(app *application, use, short string, paused bool) *cobra.
 func (a *application) configureGC(
 	ctx context.Context, cluster *connection.Connection, request *protocol.ConfigureGCRequest,
 ) error {
-	status, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.ConfigureGC, request)
+	status, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.ConfigureGC, request)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (a *application) setQuota(ctx context.Context, cluster *connection.Connecti
 	if err := a.checkQuotaPath(ctx, cluster, quota); err != nil {
 		return err
 	}
-	if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
+	if _, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
 		return err
 	}
 	return a.printMessage(map[string]any{"path": quota.Path, "limit_bytes": quota.LimitBytes},

@@ -115,7 +115,7 @@ func newServerRemoveCommand(app *application) *cobra.Command {
 func (a *application) setServerState(
 	ctx context.Context, cluster *connection.Connection, name string, state protocol.ServerState, shouldWait bool,
 ) error {
-	_, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+	_, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
 		Name: name, State: state,
 	})
 	if err != nil {

@@ -48,7 +48,7 @@ func newUserCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			request := &protocol.RevokeUserRequest{Name: arguments[0]}
-			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.RevokeUser, request); err != nil {
+			if _, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.RevokeUser, request); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"name": request.Name}, "Revoked user %s.", request.Name)

@@ -31,7 +31,7 @@ var methodsByCallers = map[string]string{
 	"user admin catalog block-server unlisted":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,
 	"user admin unlisted":                              `GetStatus`,
-	"admin": `SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
+	"admin": `GetRevision SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,

@@ -71,13 +71,23 @@ type Caller interface {
 }
 
 // Method is a Descriptor with its protobuf message types.
-type Method[Request, Response any] struct{ *Descriptor }
+type Method[Request, Response any] struct {
+	*Descriptor
+
+	payload [][]byte
+}
+
+// WithPayload returns a copy of m whose Call sends payload with each request.
+func (m Method[Request, Response]) WithPayload(payload []byte) Method[Request, Response] {
+	m.payload = [][]byte{payload}
+	return m
+}
 
 // NewMethod declares a method. Pointers to Request and Response must implement proto.Message.
 func NewMethod[Request, Response any](id uint16, name string, role Role, kinds ...NodeKind) Method[Request, Response] {
-	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, NodeKinds: kinds, newRequest: func() any {
-		return new(Request)
-	}}}
+	return Method[Request, Response]{Descriptor: &Descriptor{
+		ID: id, Name: name, Role: role, NodeKinds: kinds, newRequest: func() any { return new(Request) },
+	}}
 }
 
 // NewOneWayMethod declares a method whose calls return an empty Response as soon as the request is sent.
@@ -89,11 +99,11 @@ func NewOneWayMethod[Request, Response any](
 	return method
 }
 
-// Call calls a method that has no payloads.
+// Call calls a method whose response has no payload.
 func (m Method[Request, Response]) Call(
 	ctx context.Context, caller Caller, address string, request *Request,
 ) (*Response, error) {
-	response, payload, err := m.CallWithPayload(ctx, caller, address, request, nil)
+	response, payload, err := m.CallWithPayload(ctx, caller, address, request, m.payload)
 	payload.Release()
 	return response, err
 }

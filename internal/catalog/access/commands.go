@@ -18,8 +18,8 @@ var (
 	revocationsKey = state.NewKey(0)
 
 	addUserCommand    = state.NewCommand[protocol.User, protocol.Empty](140, "AddUser")
-	revokeUserCommand = state.NewCommand[protocol.RevokeUserRequest, protocol.Empty](141, "RevokeUser")
-	setGrantCommand   = state.NewCommand[protocol.SetGrantRequest, protocol.Empty](142, "SetGrant")
+	revokeUserCommand = state.NewIdempotentCommand[protocol.RevokeUserRequest, protocol.Empty](141, "RevokeUser")
+	setGrantCommand   = state.NewIdempotentCommand[protocol.SetGrantRequest, protocol.Empty](142, "SetGrant")
 )
 
 // RegisterCommands adds the package's commands to machine.

@@ -15,7 +15,7 @@ var (
 	newestTable   = state.NewTable[protocol.BackupRecord](161)   // singletonKey
 	singletonKey  = state.NewKey(0)
 
-	setScheduleCommand  = state.NewCommand[protocol.BackupSchedule, protocol.Empty](160, "SetBackupSchedule")
+	setScheduleCommand  = state.NewIdempotentCommand[protocol.BackupSchedule, protocol.Empty](160, "SetBackupSchedule")
 	recordBackupCommand = state.NewCommand[protocol.BackupRecord, protocol.Empty](161, "RecordBackup")
 )
 

@@ -16,7 +16,7 @@ var (
 	recordShardCommand        = state.NewCommand[gcpb.RecordShard, gcpb.Control](66, "RecordShard")
 	releaseCyclesCommand      = state.NewCommand[protocol.Empty, gcpb.Control](67, "ReleaseCycles")
 	recordFreedCommand        = state.NewCommand[gcpb.RecordFreed, gcpb.Control](68, "RecordFreed")
-	configureCommand          = state.NewCommand[protocol.ConfigureGCRequest, gcpb.Control](69, "ConfigureGC")
+	configureCommand          = state.NewIdempotentCommand[protocol.ConfigureGCRequest, gcpb.Control](69, "ConfigureGC")
 	requestCycleCommand       = state.NewCommand[protocol.RunGCRequest, gcpb.Control](70, "RequestCycle")
 	recordVerificationCommand = state.NewCommand[protocol.Empty, gcpb.Control](71, "RecordVerification")
 	abandonCycleCommand       = state.NewCommand[protocol.CycleID, gcpb.Control](72, "AbandonCycle")

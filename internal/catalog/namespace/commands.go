@@ -13,10 +13,10 @@ import (
 
 var (
 	initializeCommand   = state.NewCommand[protocol.Settings, protocol.Empty](1, "Initialize")
-	setSettingsCommand  = state.NewCommand[protocol.SetSettingsRequest, protocol.Settings](2, "SetSettings")
+	setSettingsCommand  = state.NewIdempotentCommand[protocol.SetSettingsRequest, protocol.Settings](2, "SetSettings")
 	advanceEpochCommand = state.NewCommand[catalogpb.AdvanceEpoch, protocol.Empty](3, "AdvanceEpoch")
 	runTasksCommand     = state.NewCommand[catalogpb.RunTasks, catalogpb.RunTasksResponse](4, "RunTasks")
-	setQuotaCommand     = state.NewCommand[protocol.Quota, protocol.Empty](5, "SetQuota")
+	setQuotaCommand     = state.NewIdempotentCommand[protocol.Quota, protocol.Empty](5, "SetQuota")
 
 	openLeaseCommand    = state.NewCommand[catalogpb.Caller, protocol.LeaseGrant](10, "OpenLease")
 	renewLeaseCommand   = state.NewCommand[catalogpb.RenewLease, protocol.RenewLeaseResponse](11, "RenewLease")

@@ -194,5 +194,9 @@ func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettings
 	if err != nil {
 		return nil, err
 	}
-	return setSettingsCommand.Propose(ctx, s.options.Database, request)
+	response, err := setSettingsCommand.Propose(ctx, s.options.Database, request)
+	if isDuplicate := err == nil && proto.Size(response) == 0; isDuplicate {
+		return s.GetSettings(ctx, nil)
+	}
+	return response, err
 }

@@ -12,7 +12,8 @@ import (
 
 var (
 	registerServerCommand = state.NewCommand[placementpb.RegisterServer, protocol.Empty](96, "RegisterServer")
-	setServerStateCommand = state.NewCommand[protocol.SetServerStateRequest, protocol.Empty](97, "SetServerState")
+	setServerStateCommand = state.NewIdempotentCommand[protocol.SetServerStateRequest, protocol.Empty](
+		97, "SetServerState")
 	recordDowntimeCommand = state.NewCommand[placementpb.RecordDowntime, protocol.Empty](98, "RecordDowntime")
 )
 

@@ -244,6 +244,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ReportUnreachable, s.recordUnreachable)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
 	rpc.Handle(mux, protocol.GetSavedRevocations, s.listLoggedRevocations)
+	rpc.Handle(mux, protocol.GetRevision, s.getRevision)
+	mux.Wrap(decodeStartRevision)
 	mux.Wrap(s.wrapHandler)
 	// It wraps the administrative handlers, so it follows them.
 	s.Audit.RegisterHandlers(mux)

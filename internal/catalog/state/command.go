@@ -12,8 +12,9 @@ import (
 // Command is a kind of log entry, encoded as its ID followed by the Request protobuf message. The Response is only
 // handed to the proposer in the same process, so it may be any type.
 type Command[Request, Response any] struct {
-	id   uint8
-	name string
+	id           uint8
+	name         string
+	isIdempotent bool
 }
 
 type result struct {
@@ -23,7 +24,7 @@ type result struct {
 
 // NewCommand declares a command. Its ID is part of the stored format.
 func NewCommand[Request, Response any](id uint8, name string) Command[Request, Response] {
-	return Command[Request, Response]{id, name}
+	return Command[Request, Response]{id: id, name: name}
 }
 
 // Register sets the function that applies the command. It must be deterministic. If it returns an error, its writes
@@ -40,7 +41,10 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 				return err
 			})
 		})
-		return result{response, cmp.Or(machine.checkSuspension(errcode.OutcomeUnknown), err)}
+		if err = cmp.Or(machine.checkSuspension(errcode.OutcomeUnknown), err); err == nil && c.isIdempotent {
+			tx.RecordEvent(c.computeEventKey(encoded), 0)
+		}
+		return result{response, err}
 	}
 }
 
@@ -70,6 +74,11 @@ func (c Command[Request, Response]) Propose(
 	entry, err := c.Encode(request)
 	if err != nil {
 		return nil, err
+	}
+	if isDuplicate, err := c.detectDuplicate(ctx, database, entry[1:]); err != nil {
+		return nil, err
+	} else if isDuplicate {
+		return new(Response), nil
 	}
 	if prefetch := database.machine.prefetcher.handlers[c.id]; prefetch != nil && len(entry) >= largeCommandSize {
 		// Replication takes less time than this, and so the applier would do most of it.

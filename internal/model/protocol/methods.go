@@ -79,6 +79,8 @@ var (
 	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
 	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56,
 		"GetRouteTable", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
+	// GetRevision returns a log index that no entry committed before the call exceeds.
+	GetRevision = rpc.NewMethod[Empty, Revision](57, "GetRevision", rpc.RoleAdmin)
 	// ListDamagedPartitions returns the partitions in which blocks are missing and no running member has them all.
 	ListDamagedPartitions = rpc.NewMethod[Empty, PartitionList](219, "ListDamagedPartitions", rpc.RoleUser)
 )

@@ -1,10 +1,11 @@
 #!/bin/bash
 # shellcheck disable=SC2154
 # rollouts-4: the response to `grant alice write /show` is lost. Another administrator sees the grant and removes it.
-# The first command then resends its request, the catalog applies it again, and alice can write (C5, A2).
+# The first command then resends its request, a leader of v0.1.0 applies it again, and alice can write (C5, A2).
 # Control: the response is only delayed.
 source "$(dirname "$(realpath "$0")")/../common.sh"
-start_cluster --catalogs 1
+build_release
+cluster_command=cowstore-v0.1.0 start_cluster --catalogs 1
 cowstore user add alice --output alice.toml >/dev/null && cowstore mkdir /show >/dev/null || report_setup_error "no user"
 
 python3 - "$is_control" <<'PYTHON' || report_setup_error "a grant command failed"
