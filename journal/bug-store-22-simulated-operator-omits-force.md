@@ -13,4 +13,4 @@ The replica judged by the newer list, and asked for `--force` each time.
 **Second reader.** Another fixer, a model, checked 3cf10aa and found the simulation as strict as before. No oracle, limit or fault changed.
 A witness has a newer list than the log only after a failed `trust-disk`, which the operator repeated anyway, so it intervenes in no new case.
 It adds `--force` only while half of the newer list is empty or shut down, where the replica requires it.
-With both versions of the condition evaluated on ab063ef, they differed once in seed 1300367, and never in the seeds 1300001 to 1300008.
+With both versions of the condition evaluated on ab063ef, they differed once in seed 1300367, and never in the seeds 1300001 to 1300012.

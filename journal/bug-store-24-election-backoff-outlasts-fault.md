@@ -10,5 +10,10 @@ In the seed, nine elections failed under packet loss and delay. When the faults 
 left. The simulation's 30 minutes of settling were 120 ticks. With 30 more minutes, for diagnosis only, a leader was elected when the first timeout
 expired, and the seed passed. The simulation is unchanged, so the seed still fails on ab063ef.
 
-**Test.** `test/bugs/testdata/remaining/store-24_election_backoff_outlasts_fault.sh` fails five elections on real processes. In 10 of 10 runs, the next
-took 2.7 to 4.7 s. After one failed election, it took under 0.3 s in 4 of 4.
+**Test.** `test/bugs/testdata/remaining/store-24_election_backoff_outlasts_fault.sh` fails five elections on real processes. In 13 of 13 runs, the next
+took 2.5 to 4.7 s. After one failed election, it took under 0.3 s in 5 of 5.
+
+**Attempt.** In `retryOperations`, a candidate with no active write resent its vote requests. On ab063ef with only that change, the script passed 3 of 3 runs,
+and `internal/catalog/consensus/simulation` passed. So did the seed, which proves little, because the change alters its trace.
+It is not included: it sends a term's vote request to a later process of a voter, which R14's fencing of held messages avoids, and no time
+was left for a campaign or an independent test. It also leaves the voters' backoff if the candidate itself fails.

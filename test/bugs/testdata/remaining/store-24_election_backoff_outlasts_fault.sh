@@ -10,6 +10,7 @@ start_cluster --set cycle_interval=1h
 find_candidate() { candidate=$(get_leader) && [[ $candidate == catalog-* ]]; }
 count_messages() { grep -c "$2" "cluster/$1/node.log"; }
 has_more_messages() { [ "$(count_messages "$1" "$2")" -gt "$3" ]; }
+has_leader() { grep -E 'has a leader|stopped leading' "cluster/$candidate/node.log" | tail -1 | grep -q 'has a leader'; }
 wait_until 60 find_candidate || report_setup_error "no first leader"
 mapfile -t followers < <(printf '%s\n' "${catalog_names[@]}" | grep -vx "$candidate")
 voter=${followers[0]} candidate_pid=$(get_pid "$candidate")
@@ -39,9 +40,9 @@ for ((round = 1; round <= failure_count; round++)); do
   wait $! 2>/dev/null
 done
 restart_voter
-election_count=$(count_messages "$candidate" 'catalog has a leader') start_time=$(date +%s%3N)
+start_time=$(date +%s%3N)
 kill -CONT "$candidate_pid"
-wait_until 60 has_more_messages "$candidate" 'catalog has a leader' "$election_count" || report_setup_error "no leader was elected"
+wait_until 60 has_leader || report_setup_error "no leader was elected"
 elapsed_ms=$(($(date +%s%3N) - start_time))
 [ $elapsed_ms -lt 2000 ] || report_bug "a healthy majority elected its leader after $elapsed_ms ms"
 report_pass "a leader was elected after $elapsed_ms ms"
