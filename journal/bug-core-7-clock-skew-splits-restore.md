@@ -20,3 +20,8 @@ more call to each witness at a start.
 What remains: if every witness also restarts within those 10 s, no node has another clock to compare, and the nodes are as after a real
 outage, which must count as a pause (api-2). A backward step can hide a pause of under two epochs. Only the client knows the pause then.
 Storing its monotonic time needs a feature level, and letting it choose the commit's time would let it forge the audit log.
+
+**A further attempt, not kept.** A witness without an estimate answered with its own wall clock, which in the script has not stepped. The
+script still showed the bug, in one run, and the reason was not found. From reading, it is also unsafe: if the witnesses' clocks are behind
+the leader's, a real outage would count as no pause, which is api-2. Saving the estimate with the boot ID was not tried; it would cover
+restarts of processes, but not of machines.

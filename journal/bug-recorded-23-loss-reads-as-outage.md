@@ -19,3 +19,7 @@ A new tester, a model, erased two holders while the third was stopped: eight rea
 
 A new tester, a model, read the changed assertion and agrees with it, and saw no false loss in 18 reads while the only holder was stopped, also after its
 replacement or drain; the file was readable once it had returned.
+
+**A further attempt, not kept.** The leader ignored a silent server that is draining and has no partition left. The script then passed. But in
+the placement test harness, a server whose stores had all failed was drained and stopped, and once the leader had no heartbeat of it, it
+concluded a loss for all 32 partitions of one of those stores, which could still return. The map does not tell the two servers apart.
