@@ -58,13 +58,13 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		return err
 	}
 	directories := listDirectories(server.Stores)
-	revocations := openRevocationFile(ctx, directories)
+	openRevocations := newRevocationFileOpener(ctx, directories)
 
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.ListKnownCatalogs, options.Catalog.ServeKnownCatalogs)
 	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
-	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
+	rpc.Handle(&mux, protocol.GetSavedRevocations, openRevocations.loadList)
 	backup.RegisterCopyHandler(&mux, directories[len(directories)-1], node.ClusterID)
 	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
 	registerProgramHandler(&mux, server.GetLevel)
@@ -86,7 +86,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(directories)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
-		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
+		newInfallibleTask(func(ctx context.Context) { openRevocations().RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
 		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, directories) }),
 		newInfallibleTask(releaseIdleMemory),

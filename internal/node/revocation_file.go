@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
@@ -41,6 +42,18 @@ func (f revocationFile) isDamaged(content []byte) bool {
 // revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog.
 // Only the catalog and a restore read it. It never admits a user, because an old disk has an old list.
 type revocationFile string
+
+// revocationFileOpener waits for the one call of openRevocationFile.
+type revocationFileOpener func() revocationFile
+
+// newRevocationFileOpener accesses no disk, so that a stalled one does not delay the server's start.
+func newRevocationFileOpener(ctx context.Context, directories []string) revocationFileOpener {
+	return sync.OnceValue(func() revocationFile { return openRevocationFile(ctx, directories) })
+}
+
+func (open revocationFileOpener) loadList(ctx context.Context, _ *protocol.Empty) (*protocol.RevocationList, error) {
+	return open().LoadList(ctx, nil)
+}
 
 // openRevocationFile returns the file in the last of directories. It adds the lists of stores that were last before.
 func openRevocationFile(ctx context.Context, directories []string) revocationFile {

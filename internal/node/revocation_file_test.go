@@ -37,7 +37,9 @@ func TestSavedRevocationsSurviveTheAdditionOfAStore(t *testing.T) {
 	ctx, directories := t.Context(), []string{t.TempDir(), t.TempDir()}
 	saved := &protocol.RevocationList{CredentialIds: []uint64{7}}
 	require.NoError(t, openRevocationFile(ctx, directories[:1]).saveList(ctx, saved))
-	loaded, err := openRevocationFile(ctx, directories).LoadList(ctx, nil)
+	opener := newRevocationFileOpener(ctx, directories)
+	require.NoFileExists(t, directories[1]+"/REVOCATIONS", "the server's start must not wait for this write")
+	loaded, err := opener.loadList(ctx, nil)
 	require.NoError(t, err)
 	require.Equal(t, saved.CredentialIds, loaded.CredentialIds)
 }
