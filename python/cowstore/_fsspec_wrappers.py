@@ -1,24 +1,26 @@
 """Restores what fsspec's caches and DirFileSystem do not forward: transactions, open modes and exceptions."""
 
 import contextlib
+import functools
+import inspect
 import os
 import sys
-import tempfile
+import threading
 import traceback
 from collections.abc import Iterator
 from typing import Any
 
 import fsspec.transaction
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile
 from fsspec.implementations.dirfs import DirFileSystem
 
-from ._files import _find_exit_exception, flush_wrappers
+from ._files import _find_failure, flush_wrappers
 from ._transaction import Transaction
 
 _WRAPPER_CLASSES = (CachingFileSystem, DirFileSystem)
-# A cache without this method does not download a file that it appends to, so the upload would drop its content.
-_EXCLUSIVE_MODES = {"x"} if hasattr(WholeFileCacheFileSystem, "_get_cached_file_before_open") else {"x", "a"}
+# Mode "a" is included because the cached copy may be absent or outdated.
+_EXCLUSIVE_MODES = {"x", "a"}
 
 
 class _UploadedFiles(list[Any]):
@@ -27,6 +29,8 @@ class _UploadedFiles(list[Any]):
     def append(self, file: Any) -> None:
         if isinstance(file, LocalTempFile):
             file.autocommit = True
+            if "a" in file.mode and file._size_at_open and any(other.closed and other.fn == file.fn for other in self):
+                file._is_exclusive = False  # The cached copy has this transaction's changes, unlike the stored file.
             super().append(file)
 
 
@@ -48,6 +52,8 @@ class _WrapperTransaction(fsspec.transaction.Transaction):  # type: ignore[misc]
         self._transaction = self._exit_stack.enter_context(private.transaction)
         self._exit_stack.callback(setattr, self._innermost_wrapper, "fs", shared)
         self._innermost_wrapper.fs, self.fs._intrans, self.files = private, True, _UploadedFiles()
+        private._cache_files_by_thread = {threading.current_thread(): self.files}
+        self._exit_stack.callback(private._cache_files_by_thread.clear)
 
     def complete(self, commit: bool = True) -> None:
         transaction, self._transaction = self._transaction, None
@@ -62,10 +68,50 @@ class _WrapperTransaction(fsspec.transaction.Transaction):  # type: ignore[misc]
                     return transaction.abort()
                 flush_wrappers([file for file in self.files if not file.closed])
                 for file in self.files:
+                    file._exception_at_open = sys.exc_info()[1]  # The commit is explicit, even in an `except` block.
                     file.close()
         finally:
             if not transaction.committed:
                 _discard_files(self.files)
+
+
+def _unwrap_filesystem(filesystem: Any) -> Any:
+    while isinstance(filesystem, _WRAPPER_CLASSES):
+        filesystem = filesystem.fs
+    return filesystem
+
+
+def _rebuild_wrapper(wrapper_class: type, arguments: Any, options: dict[str, Any], filesystem: Any) -> Any:
+    """Unpickle a wrapper as an unshared instance around `filesystem`."""
+    wrapper = wrapper_class(*arguments, **{**options, "skip_instance_cache": True})
+    wrapper.fs = filesystem
+    return wrapper
+
+
+def _call_wrapped_method(cache: Any, name: str, /, *arguments: Any, **options: Any) -> Any:
+    return getattr(cache.fs, name)(*arguments, **options)
+
+
+def forward_references(filesystem_class: Any) -> None:
+    """Make the pickles and bound methods of a wrapper of a `filesystem_class` use the `fs` that a transaction sets."""
+    get_original_attribute = CachingFileSystem.__getattribute__
+
+    def get_attribute(cache: Any, name: str) -> Any:
+        value = get_original_attribute(cache, name)
+        if inspect.ismethod(value) and isinstance(value.__self__, filesystem_class):
+            return functools.update_wrapper(functools.partial(_call_wrapped_method, cache, name), value, ["__name__"])
+        return value
+
+    def reduce_wrapper(wrapper: Any) -> Any:
+        reduced = AbstractFileSystem.__reduce__(wrapper)
+        filesystem = _unwrap_filesystem(wrapper)
+        if isinstance(filesystem, filesystem_class) and filesystem._is_pickle_read_only():
+            return _rebuild_wrapper, (*reduced[1], wrapper.fs)
+        return reduced
+
+    CachingFileSystem.__getattribute__ = get_attribute
+    for wrapper_class in _WRAPPER_CLASSES:
+        wrapper_class.__reduce__ = reduce_wrapper
 
 
 def forward_transactions(filesystem_class: type) -> None:
@@ -93,6 +139,22 @@ def forward_transactions(filesystem_class: type) -> None:
         wrapper_class.transaction = property(get_transaction)
 
 
+def track_cache_files() -> None:
+    """Record the state at the open of each LocalTempFile. A cache calls the wrapped file system only at the close."""
+    initialize_original = LocalTempFile.__init__
+
+    @functools.wraps(initialize_original)
+    def initialize_file(file: Any, /, *arguments: Any, **options: Any) -> None:
+        initialize_original(file, *arguments, **options)
+        file._exception_at_open, file._size_at_open = sys.exc_info()[1], os.fstat(file.fh.fileno()).st_size
+        file._is_exclusive = bool(set(file.mode) & _EXCLUSIVE_MODES)
+        files_by_thread = getattr(_unwrap_filesystem(file.fs), "_cache_files_by_thread", {})
+        if threading.current_thread() in files_by_thread:
+            files_by_thread[threading.current_thread()].append(file)
+
+    LocalTempFile.__init__ = initialize_file
+
+
 def _find_cache_calls() -> dict[str, Any]:
     """Map the name of each running method of a cache to its frame."""
     frames = (frame for frame, _ in traceback.walk_stack(sys._getframe(1)))
@@ -115,37 +177,38 @@ def _discard_files(files: list[Any]) -> None:
 
 
 @contextlib.contextmanager
-def guard_cache_upload() -> Iterator[dict[str, str]]:
-    """Yield the mode of each local path that must replace no content. Raise an exception that left a file's block.
+def guard_cache_upload() -> Iterator[dict[str, Any]]:
+    """Yield each file that must replace no content, by local path. Raise an exception that interrupted a file.
 
     filecache and simplecache upload each file by a plain `put`, whatever its mode, and also after an exception.
     """
     calls = _find_cache_calls()
     files = _list_cache_uploads(calls)
-    exception = calls["__exit__"].f_locals.get("exc_val") if "__exit__" in calls else _find_exit_exception()
-    if files and exception is not None:
-        _discard_files(files)
-        raise exception
+    exit_frame = calls.get("__exit__")
     for file in files:
+        exception = exit_frame.f_locals.get("exc_val") if exit_frame else _find_failure(file._exception_at_open)
+        if exception is not None:
+            _discard_files(files)
+            raise exception
         if not file.fh.closed:  # fsspec uploads a member of open_files before its close.
             file.flush()
-    exclusive_files = [file for file in files if set(file.mode) & _EXCLUSIVE_MODES]
+    exclusive_files = [file for file in files if file._is_exclusive]
     try:
-        yield {os.path.abspath(file.fn): file.mode for file in exclusive_files}
+        yield {os.path.abspath(file.fn): file for file in exclusive_files}
     except FileExistsError:
         _discard_files(files)
         raise
     for file in exclusive_files:
-        file.mode = "wb"  # fsspec uploads a member of open_files twice.
+        file._is_exclusive = False  # fsspec uploads a member of open_files twice.
 
 
-def find_appended_version(filesystem: Any, path: str, local_path: str) -> int | None:
-    """Return the current version of `path` if the cached file at `local_path` extends its content."""
-    if os.path.dirname(local_path) == tempfile.gettempdir():
-        return None  # fsspec 2022.11 appends to a new temporary file, even if it has a cached copy.
-    with contextlib.suppress(FileNotFoundError), filesystem.open(path, "rb") as stored, open(local_path, "rb") as local:
+def find_appended_version(filesystem: Any, path: str, file: Any) -> int | None:
+    """Return the current version of `path` if the LocalTempFile `file` had that content at its open."""
+    with contextlib.suppress(FileNotFoundError), filesystem.open(path, "rb") as stored, open(file.fn, "rb") as local:
+        if stored.size != file._size_at_open:
+            return None
         while chunk := stored.read(filesystem.blocksize):
             if local.read(len(chunk)) != chunk:
                 return None
-        return int(stored.info.version) if local.read(1) else None
+        return int(stored.info.version)
     return None

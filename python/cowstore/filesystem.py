@@ -29,7 +29,13 @@ from ._fsspec_files import CacheableReader, attach_to_archive, is_cache_download
 from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
-from ._fsspec_wrappers import find_appended_version, forward_transactions, guard_cache_upload
+from ._fsspec_wrappers import (
+    find_appended_version,
+    forward_references,
+    forward_transactions,
+    guard_cache_upload,
+    track_cache_files,
+)
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -91,9 +97,12 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         self.client = Client(config, **_select_options(options, _CLIENT_OPTIONS))
         self._target: Client | Transaction = self.client
 
+    def _is_pickle_read_only(self) -> bool:
+        return self._target is not self.client or self._was_pickled_in_transaction
+
     def __reduce__(self) -> Any:
         factory, (cls, arguments, options) = reduced = cast(Any, super().__reduce__())
-        if self._target is self.client and not self._was_pickled_in_transaction:
+        if not self._is_pickle_read_only():
             return reduced
         options = {**options, "skip_instance_cache": True}
         return factory, (cls, arguments, options), {"_was_pickled_in_transaction": True}
@@ -337,10 +346,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
         rpath, link = self._strip_protocol(rpath), None
-        cache_mode = options.get("exclusive_sources", {}).get(os.path.abspath(lpath), "")
-        if "a" in cache_mode and (version := find_appended_version(self, rpath, lpath)):
+        cache_file = options.get("exclusive_sources", {}).get(os.path.abspath(lpath))
+        if cache_file and "a" in cache_file.mode and (version := find_appended_version(self, rpath, cache_file)):
             options["if_version"] = version
-        elif cache_mode:
+        elif cache_file:
             mode = "create"
         parents = list_parents_below(options.get("destination_root"), rpath)
         if parents is not None:
@@ -499,3 +508,5 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
 
 
 forward_transactions(CowstoreFileSystem)
+forward_references(CowstoreFileSystem)
+track_cache_files()

@@ -4,6 +4,7 @@ import contextlib
 import gc
 import io
 import pathlib
+import pickle
 import zipfile
 from typing import Any
 
@@ -169,3 +170,74 @@ def test_transaction_of_a_cache_commits_only_complete_files(wrapper: Any, path: 
         file.write(b"whole")
     file.close()
     assert wrapper.fs.cat(path + "/*") == {path + "/open": b"whole"}
+
+
+def test_copy_that_is_pickled_in_a_transaction_is_read_only(wrapper: Any, path: str) -> None:
+    wrapper.pipe(path, b"old")
+    with wrapper.transaction:
+        unpickled = pickle.loads(pickle.dumps(wrapper))
+    for filesystem in (unpickled, pickle.loads(pickle.dumps(unpickled))):
+        with pytest.raises(ValueError, match="pickled during a transaction"):
+            filesystem.rm(path)
+        assert filesystem.cat(path) == b"old"
+    pickle.loads(pickle.dumps(wrapper.rm))(path)
+    assert not wrapper.fs.exists(path)
+
+
+def test_method_that_is_bound_before_a_transaction_joins_it(wrapper: Any, path: str) -> None:
+    wrapper.pipe(path, b"old")
+    remove_file = wrapper.rm
+    with wrapper.transaction:
+        remove_file(path)
+        assert wrapper.fs.exists(path)
+    assert not wrapper.fs.exists(path)
+
+
+@pytest.mark.parametrize("wrapper", ["filecache", "simplecache"], indirect=True)
+def test_aborted_transaction_discards_the_files_of_an_inner_cache(wrapper: Any, path: str) -> None:
+    wrapper.fs.pipe(path, b"old")
+    outer = DirFileSystem("/", wrapper, skip_instance_cache=True)
+    with contextlib.suppress(KeyError), outer.transaction:
+        file = outer.open(path, "wb")
+        file.write(b"aborted")
+        raise KeyError
+    assert not pathlib.Path(file.name).exists()
+    assert outer.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("cached_content", [b"", b"tick "])
+def test_append_to_an_outdated_copy_raises(path: str, tmp_path: pathlib.Path, cached_content: bytes) -> None:
+    filesystem = CowstoreFileSystem()
+    filesystem.pipe(path, b"tick tick ")
+    (cached_path := tmp_path / "cached").write_bytes(cached_content)
+    with pytest.raises(FileExistsError), LocalTempFile(filesystem, path, fn=str(cached_path), mode="ab") as file:
+        file.write(b"tick tick tock")
+    assert filesystem.cat(path) == b"tick tick "
+
+
+@pytest.mark.parametrize("mode, content", [("wb", b"new"), ("w", "new")])
+def test_close_aborts_only_after_an_exception_newer_than_the_file(
+    wrapper: Any, path: str, mode: str, content: Any
+) -> None:
+    wrapper.pipe(path, b"old")
+    try:
+        with contextlib.closing(wrapper.open(path, mode)) as file:
+            file.write(content)
+            raise KeyError
+    except KeyError:
+        assert wrapper.fs.cat(path) == wrapper.cat(path) == b"old"
+        with contextlib.closing(wrapper.open(path, mode)) as file:
+            file.write(content)
+    assert wrapper.fs.cat(path) == b"new"
+
+
+@pytest.mark.parametrize("wrapper", ["simplecache"], indirect=True)
+def test_transaction_appends_twice_to_a_cached_copy(wrapper: Any, path: str, tmp_path: pathlib.Path) -> None:
+    wrapper.fs.pipe(path, b"old")
+    cached_path = tmp_path / "cached"
+    with DirFileSystem("/", wrapper, skip_instance_cache=True).transaction:
+        for cached_content, content in ((b"old", b"1"), (b"old1", b"2")):
+            cached_path.write_bytes(cached_content)  # fsspec 2022.11 deletes the copy after each upload.
+            with LocalTempFile(wrapper, path, fn=str(cached_path), mode="ab") as file:
+                file.write(content)
+    assert wrapper.fs.cat(path) == b"old12"
