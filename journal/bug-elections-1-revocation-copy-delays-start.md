@@ -9,3 +9,5 @@ whose file system was frozen during a later start. The server did not serve for 
 
 **Fix.** The saver's task makes the copy. `GetSavedRevocations` waits for it, so a restore still gets the whole list. No cost.
 `TestSavedRevocationsSurviveTheAdditionOfAStore` was seen to fail with an immediate copy, and the tester's script passed.
+
+A new tester, a model, saw the fixed server start beside a frozen disk, and two restores just after the addition of a store keep both revocations.

@@ -12,3 +12,5 @@ The tester's script showed it in 3 of 3 runs, and its control passes. It also sh
 
 **Fix.** A server keeps a copy that it already has. `TestResentBackupDoesNotReplaceItsCopy` was seen to fail without that, and the script passes.
 Cost: a restart of the leader no longer replaces a copy that the server's disk has damaged.
+
+A new tester, a model, killed the leader three times, erased the catalog, and restored it from a copy in 3 of 3 runs, without damaging a backup.

@@ -14,3 +14,5 @@ The tester's script showed it in 3 of 3 runs, and its control passes.
 `TestListenAddressesAreValidated` was seen to fail without that, and the script passed.
 
 After this fix, a new tester, a model, saw `init catalog` refuse port 99999 in both flags, and still accept seven valid forms, such as IPv6 with a zone.
+
+A new tester, a model, gave each flag 12 values: wildcards, IPv6 zones and host names passed, and four invalid addresses exited 2.

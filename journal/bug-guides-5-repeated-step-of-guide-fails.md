@@ -12,3 +12,5 @@ The tester's script runs only that `put`. It showed the failure in 2 of 2 runs, 
 
 **Fix.** The `put` has `--force`, and the guide says how to keep the complete list. No cost. The script passed, and `TestDeploymentGuide`
 now repeats the `put`.
+
+A new tester, a model, saw `put --force` create and replace a file, and only read the other steps.

@@ -13,3 +13,5 @@ The tester's script showed it in 3 of 3 runs, and its control passes.
 
 **Fix.** At its start, a server adds the lists of its other stores to that of the last. `TestSavedRevocationsSurviveTheAdditionOfAStore` was seen to
 fail without that, and the script passes. A server that starts without its last disk still does not know the list, which is the case of promises-2.
+
+A new tester, a model, added stores twice around two revocations, which both survived a restore, and found the regression elections-1.

@@ -20,3 +20,5 @@ of 15 GB is then confirmed in 9 minutes instead of 4 hours. `TestCopyIsComparedW
 Cost: a ninth of a core on each replica for that pass. The script kills the replica before the first comparison, and still shows the bug.
 
 **Test.** `test/bugs/testdata/promises/replaced_disk_stops_garbage_collection.sh`
+
+A new tester, a model, erased a follower three times and killed the other about 12 s after each recovery, and `gc run --wait` completed each time.

@@ -17,3 +17,5 @@ v0.2.0 has it too, as upgrade-3. The tester attempted no fix.
 **Test.** `TestLaterTermAwaitsLeasesOfLevel1` failed without the fix, and passes with it, as does the script.
 
 A new tester, a model, killed the leader three times from just after `upgrade finalize`, and a shared `flock` from level 1 excluded another mount each time, as it also did on ab063ef.
+
+A new tester, a model, saw a shared lock of level 1 survive three elections, after each of which an idle client of level 1 delayed an exclusive lock on another file by 5.5 s.

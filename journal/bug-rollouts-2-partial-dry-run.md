@@ -14,3 +14,5 @@ v0.2.0 has it too. The tester attempted no fix.
 **Fix.** For the first two poll intervals of a term, the leader reports no dry run, and `swept_cycle` 0. So `--dry-run` and `--wait` take up to 20 s longer after a change of leader.
 
 **Test.** `TestNewLeaderReportsNoSweepResultBeforeEveryWorkerCanHavePolled` fails without the fix, and the tester's script passed with it.
+
+A new tester, a model, killed the leader 0.2 to 3 s after starting each of five dry runs, which all reported the same 195 blocks; after an election, `gc status` prints "swept cycle 0".

@@ -14,3 +14,5 @@ v0.2.0 exited 6 in all four attempts of one run, which may have missed the race.
 **Fix.** After the proposal, the handler reads its own replica, which needs no majority. If that fails, the outcome is reported as unknown.
 
 **Test.** `TestConfigurationSucceedsIfTheTermEndsAfterItsCommit` fails without the fix, and the tester's script passed with it.
+
+A new tester, a model, ran 419 `gc pause` and `gc resume` commands across 26 kills of the leader; each exited 0, and no later read contradicted one.

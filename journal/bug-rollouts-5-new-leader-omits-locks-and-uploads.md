@@ -16,3 +16,5 @@ heartbeats. `lease ls` warns of each server that has partitions and still no hea
 seen to fail on v0.2.0, which lacks that warning, and the tester's script passed. Cost: those waits.
 
 A new tester, a model, paused a mount and killed the leader, and `lock ls` listed the other mount's lock after a wait of 1.6 s.
+
+A new tester, a model, stopped a block server, and `lease ls` warned of it before and just after an election.

@@ -16,3 +16,5 @@ v0.2.0 has it too. The tester attempted no fix.
 
 **Fix.** Every request of a user counts while it is pending. `TestProbesDuringASlowAdministrativeRequestDeposeNoLeader` was seen to fail without that,
 and the tester's script passes. Cost: a client that waits for a lock now also counts as evidence that clients reach the leader.
+
+A new tester, a model, saw an unreachable leader resign after 10 and 20 s beside a waiting lock (v0.2.0: 6 s), and found the regression elections-2.

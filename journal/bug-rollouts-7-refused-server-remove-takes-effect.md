@@ -19,3 +19,5 @@ v0.2.0 has it too. The tester attempted no fix.
 
 After this fix, a new tester, a model, saw `gc run --wait` exit 1 in an outage, while an unknown server and an absent backup directory kept
 the exit codes 3 and 2.
+
+A new tester, a model, stopped two replicas during `server drain`, which exited 1 and named its change in 3 of 3 runs.

@@ -14,3 +14,5 @@ A cycle still begins only in a term that lasts two poll intervals, at most 20 s.
 **Test.** `TestTermsShorterThanAnEpochAdvanceItAndRaiseTheStallAlert` failed before the fix.
 
 A tester, a model, killed or paused leaders and block servers 95 times in 4 minutes, with epochs of 200 ms: 1,495 commits and 849 reads were correct, and GC freed 1.5 GB; terms shorter than an epoch were not tried.
+
+A new tester, a model, paused the leader 48 times in 110 s with epochs of 3 s, sometimes with a follower for longer than `lease_ttl`: two locks, an upload and an open deleted file survived.
