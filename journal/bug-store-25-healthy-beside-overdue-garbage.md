@@ -1,7 +1,15 @@
-# store-25: The status is healthy beside garbage that is past its deadline
+# store-25: After a long catalog outage, the status is healthy beside overdue garbage
 
 Status: open
 
-A fixer, a model, saw seed 1307690 of ab063ef fail with "the status is healthy, but ... server-0 holds garbage block ... past its deadline".
-The seed repeats. The oracle reported no loss. `trust-disk` began an era 6 minutes before the oracle noted the garbage; 30 minutes later the
-only alert was `backups_disabled`. The cause is not established, no fix was attempted, and there is no script: the seed takes 26 virtual hours.
+A fixer, a model, saw seed 1307690 of ab063ef fail with "the status is healthy, but ... server-0 holds garbage block ... past its deadline" (D3).
+The oracle reported no loss.
+
+**Cause.** Every age behind `gc_stalled` counts epochs, and no epoch ends without a leader. Old or empty catalog disks, and network faults during `trust-disk`,
+stopped the catalog for most of the run: after 26 h 20 min, the epochs summed to 2 h 53 min. No cycle had been released and the oldest garbage was
+over 24 hours old, but the alert's threshold is 9 hours of epochs. A new cycle had been marked, and was in its `grace_period` of 1 hour.
+
+**Not attempted.** Epochs must not count an outage, or it would expire leases. So the alert needs a stored wall-clock time of the last release, which changes
+the effect of a log entry and needs a new feature level. The oracle is unchanged.
+
+There is no script, because the outage must exceed the alert's minimum threshold of 1 minute, and a script has 30 s.
