@@ -60,6 +60,10 @@ func openRevocationFile(ctx context.Context, directories []string) revocationFil
 	const name = "REVOCATIONS"
 	lastIndex := len(directories) - 1
 	file := revocationFile(filepath.Join(directories[lastIndex], name))
+	if _, err := file.LoadList(ctx, nil); err != nil {
+		// An outdated list must not replace a damaged one, which a restore reports.
+		return file
+	}
 	for _, directory := range directories[:lastIndex] {
 		list, err := revocationFile(filepath.Join(directory, name)).LoadList(ctx, nil)
 		if err == nil && proto.Size(list) > 0 {

@@ -43,3 +43,12 @@ func TestSavedRevocationsSurviveTheAdditionOfAStore(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, saved.CredentialIds, loaded.CredentialIds)
 }
+
+func TestEarlierStoreDoesNotHideDamagedRevocations(t *testing.T) {
+	ctx, directories := t.Context(), []string{t.TempDir(), t.TempDir()}
+	outdated := &protocol.RevocationList{CredentialIds: []uint64{7}}
+	require.NoError(t, openRevocationFile(ctx, directories[:1]).saveList(ctx, outdated))
+	require.NoError(t, os.WriteFile(directories[1]+"/REVOCATIONS", []byte("damaged"), 0o600))
+	_, err := newRevocationFileOpener(ctx, directories).loadList(ctx, nil)
+	require.Error(t, err)
+}
