@@ -18,3 +18,5 @@ handled would lose each report that an `except` block writes.
 
 **Test.** `test_close_aborts_only_after_an_exception_newer_than_the_file` failed without the fix.
 The script passed with fsspec 2022.11, 2025.3 and 2026.9.
+
+Another tester, a model, saw that a `close()` in `finally` commits nothing, also after `sys.exit(0)` and in a closed generator, as without a cache, and that files opened in an `except` block commit; with `autocommit=False`, a `commit()` there now raises, although `close()` has stored the file.

@@ -15,3 +15,5 @@ From reading: of two appends that are open on one copy at once, the second to cl
 
 **Test.** `test_append_to_an_outdated_copy_raises` failed without the fix. `test_transaction_appends_twice_to_a_cached_copy` covers the exemption.
 The script passed with fsspec 2022.11, 2025.3 and 2026.9.
+
+Another tester, a model, saw with fsspec 2026.9 that a retried append keeps newer content, and that two cases that had worked now raise `FileExistsError`: a truncation in mode `a+`, and a `simplecache::` append to a file that its transaction has left empty.

@@ -12,3 +12,5 @@ Found by a tester, a model, who compared docs/mount.md with the promises. Promis
 
 **Fix,** by a developer, a model. A quota fails only the one write if the database's `-journal` or `-wal` file is open, and otherwise the save. `testQuotaWithoutJournal` failed
 without the fix, and passes with it, as does the script. Cost: `journal_mode=MEMORY` looks the same, so such a connection must be opened again after `EDQUOT`, as with v0.2.0.
+
+Another tester, a model, exceeded a quota in six journal modes and both locking modes: all 12 databases were intact, against 9 on ab063ef.

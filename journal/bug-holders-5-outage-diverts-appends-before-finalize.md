@@ -19,3 +19,5 @@ it names, as a mount's does, no longer counts as a replacement. `TestRemoteRenam
 A rename without a source version counts as one only if its commit has added the file's version. The same test's case "without a source version" failed without that, and passes with it.
 
 A new tester, a model, tried the fix. At level 1, three appenders on two mounts had 500 acknowledged appends across two catalog pauses beyond `--timeout`, with no loss, duplicate or conflict name.
+
+Another tester, a model, renamed a log away and back at level 1 by a mount, the CLI and Python, and each append arrived; after a replacement by a mount it went to a conflict name.

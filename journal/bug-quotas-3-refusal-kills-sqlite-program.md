@@ -15,3 +15,5 @@ Pauses of the catalog beyond `--timeout` also killed 3 of 4 such programs by SIG
 A first attempt kept the draft instead, and still raised SIGBUS on a full cluster, where the library has ended the draft's transaction.
 `testRefusedSharedMemory` failed without the fix, and passes with it, as does the script, also on a full cluster.
 Cost: that copy, usually of 32 KiB. An index of over 4 MiB, for a log of over 2 GiB, gets none.
+
+Another tester, a model, removed the write grant, and then all access, from programs in WAL mode: they survived, and their databases were intact.

@@ -12,3 +12,5 @@ and there was no local copy. Without `O_APPEND`, or on a full cluster, the renam
 **Fix,** by a developer, a model. A refused append marks a file that this mount created as incomplete, so its rename fails for 10 minutes, as after any failed save. The earlier
 appends are in the file, so there is no local copy. `testRenameAfterRefusedAppend` failed without the fix, and passes with it, as does the script.
 Cost: a log that this mount created cannot be rotated by rename in that time.
+
+Another tester, a model, saw that a rename fails, and succeeds after a truncation, and that the failure makes a log rotation delete its backups (caches-1).

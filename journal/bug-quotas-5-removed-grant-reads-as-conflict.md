@@ -11,3 +11,5 @@ gave `EBUSY`. Nobody else had committed the file. fd9302c passes.
 
 **Fix,** by a developer, a model. `detectConflict` leaves a denied lookup to the commit, which gives `EACCES`. `testCloseAfterRemovedGrant` failed without the fix, and passes
 with it, as does the script. Cost: none.
+
+Another tester, a model, removed the grant beside two descriptors, with and without its return and a remote save: `close` gave `EBUSY` only for a real conflict.

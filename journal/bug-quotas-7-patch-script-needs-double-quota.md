@@ -7,3 +7,5 @@ A tester, a model, found it (M9). A quota refused 6 more bytes in a file of 100,
 **Cause.** The script changes a temporary copy beside the file, and a clone counts in full.
 
 **Test.** `patch_script_needs_double_quota.sh` showed it in 2 of 2 runs, and its control passes. The tester attempted no fix.
+
+Another tester, a model, ran the script again, and it still shows the bug.

@@ -11,3 +11,5 @@ A tester, a model, found it (M9). A user other than root created a file with mod
 
 **Fix,** by a developer, a model. `apply.sh` makes its copy writable, and restores the mode before the rename. `testUnprivilegedUser` failed without the fix, and passes with it,
 as does the script. Cost: none.
+
+Another tester, a model, ran `apply.sh` without root through a symlink: it completed files of the modes 400, 444, 555 and 644, and kept those modes.

@@ -12,3 +12,5 @@ nesting of wrappers. A file of an inner cache that is still open now also commit
 
 **Test.** `test_aborted_transaction_discards_the_files_of_an_inner_cache` failed without the fix.
 The script passed with fsspec 2022.11, 2025.3 and 2026.9.
+
+Another tester, a model, ran 29 programs through a `DirFileSystem` over `simplecache::` with three fsspec releases, none of which aborts explicitly, and saw no regression that is specific to the nesting.

@@ -15,3 +15,5 @@ A method that a cache forwards looks up the file system at each call. The cost i
 **Test.** `test_copy_that_is_pickled_in_a_transaction_is_read_only` and `test_method_that_is_bound_before_a_transaction_joins_it` failed without the fix,
 the second with fsspec 2023.12 but not with 2022.11.
 The script passed with fsspec 2022.11, 2025.3 and 2026.9.
+
+Another tester, a model, copied and pickled caches and their methods, and read through a copy in a transaction, with three fsspec releases: the results matched ab063ef, but a forwarded method has no `__self__`, and two lookups of it are unequal.
