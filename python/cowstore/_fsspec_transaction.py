@@ -120,6 +120,9 @@ class PlanningTransaction(Transaction):
             node = node.get_child(name)
         return node
 
+    def has_changed(self, path: str) -> bool:
+        return self._find_node(path).origin != _normalize_path(path)
+
     def _set_node(self, path: StrPath, node: _Node) -> None:
         parent, names = self._root, _split_path(path)
         for name in names[:-1]:

@@ -162,6 +162,11 @@ def _find_cache_calls() -> dict[str, Any]:
     return {frame.f_code.co_name: frame for frame in frames if frame.f_globals.get("__name__") == module_name}
 
 
+def is_cache_opening_append() -> bool:
+    frame = _find_cache_calls().get("_open")
+    return frame is not None and "a" in frame.f_locals.get("mode", "")
+
+
 def _list_cache_uploads(calls: dict[str, Any]) -> list[Any]:
     """Return the instances of fsspec's LocalTempFile that `calls` are uploading."""
     if "commit" in calls:

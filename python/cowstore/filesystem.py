@@ -34,6 +34,7 @@ from ._fsspec_wrappers import (
     forward_references,
     forward_transactions,
     guard_cache_upload,
+    is_cache_opening_append,
     track_cache_files,
 )
 from ._info import FileInfo, StrPath
@@ -347,7 +348,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
         rpath, link = self._strip_protocol(rpath), None
         cache_file = options.get("exclusive_sources", {}).get(os.path.abspath(lpath))
-        if cache_file and "a" in cache_file.mode and (version := find_appended_version(self, rpath, cache_file)):
+        may_append = cache_file and "a" in cache_file.mode and not self._has_staged_change(rpath)
+        if may_append and (version := find_appended_version(self, rpath, cache_file)):
             options["if_version"] = version
         elif cache_file:
             mode = "create"
@@ -366,6 +368,9 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
                 output = transaction.open(destination, "wb", **_select_options(options, _OPEN_OPTIONS))
             with output:
                 self._copy_stream(source, output, os.path.getsize(lpath), callback)
+
+    def _has_staged_change(self, path: str) -> bool:
+        return isinstance(self._target, PlanningTransaction) and self._target.has_changed(self._strip_protocol(path))
 
     def _copy_stream(self, source: Any, output: Any, size: int | None, callback: Any) -> None:
         callback = callback or NoOpCallback()
@@ -403,6 +408,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             if entry["type"] == "directory":
                 create_local_parents(root, lpath)
                 return os.makedirs(lpath, exist_ok=True)
+        if self._has_staged_change(rpath) and is_cache_opening_append():
+            raise ValueError(f"a cache cannot append to {rpath!r}, which this transaction has already changed")
         with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
             if outfile is None:
                 # The readers of a cache's earlier download keep their version only if the new one has its own inode.

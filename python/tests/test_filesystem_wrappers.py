@@ -241,3 +241,16 @@ def test_transaction_appends_twice_to_a_cached_copy(wrapper: Any, path: str, tmp
             with LocalTempFile(wrapper, path, fn=str(cached_path), mode="ab") as file:
                 file.write(content)
     assert wrapper.fs.cat(path) == b"old12"
+
+
+@pytest.mark.parametrize("wrapper", ["filecache"], indirect=True)
+def test_cached_append_after_a_staged_write_raises(wrapper: Any, path: str, tmp_path: pathlib.Path) -> None:
+    wrapper.fs.pipe(path, b"old")
+    (cached_path := tmp_path / "cached").write_bytes(b"old")
+    with wrapper.transaction:
+        wrapper.pipe(path, b"new")
+        with pytest.raises(FileExistsError), LocalTempFile(wrapper, path, fn=str(cached_path), mode="ab") as file:
+            file.write(b"+")
+        with contextlib.suppress(FileExistsError, ValueError), wrapper.open(path, "ab") as file:
+            file.write(b"+")
+    assert wrapper.fs.cat(path) in (b"new", b"new+")  # fsspec 2025.3 appends to the copy that pipe wrote.
