@@ -4,7 +4,7 @@
 # Expected (B2): another mount's later transaction stays. Observed: the first mount's journal rolls it back.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 start_cluster --catalogs 1 --block-servers 3 --set lease_ttl=5m --set retention=10m
-sqlite3 initial.db "create table head(id); insert into head values('initial')"
+python3 -c 'import sqlite3, sys; sqlite3.connect("initial.db").executescript(sys.argv[1])' "create table head(id); insert into head values('initial')"
 cowstore put initial.db /bank.db >/dev/null || report_setup_error "cannot create the database"
 start_mount a
 start_mount b
