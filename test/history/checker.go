@@ -43,6 +43,8 @@ type checker struct {
 	latestVersion uint64
 	// observed has one entry for each version that any response has described: the first below /clones, if there is one.
 	observed map[uint64]Entry
+	// timeoutTimes has the original End of each commit that returned an unknown outcome.
+	timeoutTimes map[*Event]int64
 }
 
 func (c *checker) reportViolation(promises, message string, subjects ...any) {
@@ -72,8 +74,10 @@ func matchAudit(event *Event, records []auditRecord) bool {
 // applyResolutions replaces the unknown outcomes that Resolve has settled.
 func (c *checker) applyResolutions() {
 	pending := map[uint64]*Event{}
+	c.timeoutTimes = map[*Event]int64{}
 	for _, event := range c.events {
 		if event.Kind == "commit" && (event.End == 0 || event.Outcome == "unknown") {
+			c.timeoutTimes[event] = event.End
 			event.Outcome, event.End, pending[event.Transaction] = "unknown", math.MaxInt64, event
 		} else if commit := pending[event.Transaction]; event.Kind == "resolve" && commit != nil && event.End != 0 {
 			outcome := strings.Replace(event.Outcome, "exit_5", "aborted", 1)
@@ -92,6 +96,14 @@ func (c *checker) applyResolutions() {
 			c.reportViolation("GO6 CL3", "Resolve never settled an unknown outcome", event)
 		}
 	}
+}
+
+// isEarlier chooses between two commits that match one audit record. A wrong choice can only cause a false violation.
+func (c *checker) isEarlier(a, b *Event) bool {
+	if c.timeoutTimes[a] != 0 && c.timeoutTimes[b] != 0 {
+		return c.timeoutTimes[a] < c.timeoutTimes[b]
+	}
+	return a.End < b.End
 }
 
 func (c *checker) orderCommits() (commits []*orderedCommit) {
@@ -115,7 +127,7 @@ func (c *checker) orderCommits() (commits []*orderedCommit) {
 		best := -1
 		for position, event := range active {
 			if matchAudit(event, c.audit[index:]) && (best < 0 || len(event.Operations) > len(active[best].Operations) ||
-				len(event.Operations) == len(active[best].Operations) && event.End < active[best].End) {
+				len(event.Operations) == len(active[best].Operations) && c.isEarlier(event, active[best])) {
 				best = position
 			}
 		}
