@@ -12,4 +12,5 @@ over 24 hours old, but the alert's threshold is 9 hours of epochs. A new cycle h
 **Not attempted.** Epochs must not count an outage, or it would expire leases. So the alert needs a stored wall-clock time of the last release, which changes
 the effect of a log entry and needs a new feature level. The oracle is unchanged.
 
-There is no script, because the outage must exceed the alert's minimum threshold of 1 minute, and a script has 30 s.
+It showed in one run on real processes: with `grace_period=18s` and `cycle_interval=2s`, a new cluster whose catalog was stopped for 62 s was then healthy
+with no completed cycle. There is no script, because the outage must exceed the alert's minimum threshold of 1 minute, and a script has 30 s.
