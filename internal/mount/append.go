@@ -69,11 +69,6 @@ func (p *publisher) appendData(
 		}
 	}
 	if err != nil && !handle.isDirty {
-		if errors.Is(err, cowstore.ErrQuotaExceeded) && n.provenance.startVersion != 0 &&
-			n.provenance.checkComplete() == nil {
-			// Only a rename reports it again.
-			p.markIncomplete(n, err).wasReported.Store(true)
-		}
 		return err
 	}
 	return p.changeDraft(n, func(d *draft) error {

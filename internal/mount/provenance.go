@@ -105,14 +105,8 @@ func (v *volume) recordFailedSave(n *kernelInode, cause error) {
 		errors.Is(cause, cowstore.ErrConflict) {
 		return
 	}
-	v.markIncomplete(n, cause)
-}
-
-// markIncomplete notes that n's file lacks writes. It requires n's mutex.
-func (v *volume) markIncomplete(n *kernelInode, cause error) *failedSave {
 	n.provenance.failedSave = &failedSave{cause: cause, failedAt: time.Now(), version: n.info.Version}
 	v.inodes.saveRecord(n)
-	return n.provenance.failedSave
 }
 
 // takeSaveError returns, once, the error of a save through an earlier inode of the file. It requires the mutex.

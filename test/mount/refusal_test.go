@@ -18,7 +18,7 @@ func TestRefusals(t *testing.T) {
 		"a refused checkpoint keeps the log":           testRefusedCheckpoint,
 		"refused shared memory stays mapped":           testRefusedSharedMemory,
 		"a quota publishes no part without a journal":  testQuotaWithoutJournal,
-		"a refused append fails a rename":              testRenameAfterRefusedAppend,
+		"a refused append prevents no rotation":        testRotationAfterRefusedAppend,
 		"a removed grant is no conflict beside others": testCloseAfterRemovedGrant,
 	})
 }
@@ -111,18 +111,17 @@ assert not try_script("pragma journal_mode=off; insert into shots values(randomb
 print_row_count()`))
 }
 
-func testRenameAfterRefusedAppend(t *testing.T, m *mount) {
-	m.putContent("scene", "old")
+func testRotationAfterRefusedAppend(t *testing.T, m *mount) {
 	m.cluster.MustRun(t, "quota", "set", m.root, "1000")
-	m.writeFile("next", "")
-	file := m.openFile("next", os.O_WRONLY|os.O_APPEND)
+	m.writeFile("log", "")
+	file := m.openFile("log", os.O_WRONLY|os.O_APPEND)
 	appendText(t, file, "part")
 	_, err := file.Write(make([]byte, 2000))
 	require.ErrorIs(t, err, unix.EDQUOT)
 	require.NoError(t, file.Sync())
 	require.NoError(t, file.Close())
-	require.ErrorIs(t, os.Rename(m.getPath("next"), m.getPath("scene")), unix.EDQUOT)
-	require.Equal(t, "old part", m.getContent("scene")+" "+m.getContent("next"))
+	require.NoError(t, os.Rename(m.getPath("log"), m.getPath("log.1")))
+	require.Equal(t, "part", m.getContent("log.1"))
 }
 
 func testCloseAfterRemovedGrant(t *testing.T, m *mount) {
