@@ -95,6 +95,21 @@ func (p *publisher) commitIndexedFiles(n *kernelInode) (err error) {
 	return nil
 }
 
+// listJournalLocks returns, if n is NAME-journal, the exclusive locks on NAME of the connections that have edited n's
+// draft. A journal that is committed after their lapse would roll back later transactions. It requires n's mutex.
+func (v *volume) listJournalLocks(n *kernelInode) (locks []*cowstore.Lock) {
+	if _, name := v.inodes.getLocation(n); !strings.HasSuffix(name, rollbackJournalSuffix) {
+		return nil
+	}
+	for _, handle := range n.draft.changes.editors {
+		holder := v.findDatabaseHolder(handle)
+		if holder != nil && holder.hasPartialLock() && !slices.Contains(locks, holder.Lock) {
+			locks = append(locks, holder.Lock)
+		}
+	}
+	return locks
+}
+
 // publishRollbackJournal follows the commit of a database before holder releases an exclusive range of it. SQLite may
 // end a transaction by an unsynced change of its open journal, without which the next holder would roll it back.
 func (h *lockHandler) publishRollbackJournal(holder *lockHolder) error {

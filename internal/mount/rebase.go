@@ -315,6 +315,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 	for attemptIndex := 0; ; attemptIndex++ {
 		hasReleased := p.locks.watchReleases()
 		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {
+			n.draft.requiredLocks = append(n.draft.requiredLocks, p.listJournalLocks(n)...)
 			if reader, err = p.commitAtCurrentPath(n, filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
 				continue
 			}

@@ -27,6 +27,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
 		"an unused mapping keeps no killed write":     testKilledHolderBesideUnusedMapping,
 		"a lapse keeps the stores to a mapping":       testStoresAfterLapse,
+		"a lapsed lock publishes no journal":          testJournalAfterLapse,
 		"a lapsed O_EXCL merges no other creation":    testExclusiveCreateAfterLapse,
 		"an unlock reports another's refused commit":  testUnlockAfterRefusedCommit,
 		"a downgrade fails no other's commit":         testCommitsBesideDowngrades,
@@ -316,4 +317,17 @@ func TestUnlocksDuringBlockServerOutage(t *testing.T) {
 	writeAt(t, writer, "6", 0)
 	require.NoError(t, setFlock(writer, unix.LOCK_UN))
 	require.Equal(t, "6", m.getContent("written"))
+}
+
+// The calls are those of SQLite, whose next connection would restore the pages in a published journal.
+func testJournalAfterLapse(t *testing.T, m *mount) {
+	m.putContent("db", "pages")
+	exclusive := &unix.Flock_t{Type: unix.F_WRLCK, Start: 1 << 30, Len: 512}
+	require.NoError(t, unix.FcntlFlock(m.openFile("db", os.O_RDWR).Fd(), unix.F_SETLKW, exclusive))
+	m.cluster.MustRun(t, "lease", "end", fmt.Sprint(m.listLocks()[0].Lease))
+	journal := m.openFile("db-journal", os.O_RDWR|os.O_CREATE)
+	writeAt(t, journal, "outdated pages", 0)
+	require.ErrorIs(t, journal.Sync(), unix.EBUSY)
+	_, err := m.client.Stat(t.Context(), m.root+"/db-journal")
+	require.ErrorIs(t, err, os.ErrNotExist)
 }
