@@ -15,4 +15,4 @@ That of the parent of 9452fd0 has the bug. With fsspec 2022.11 the append raises
 append to an older copy raises `FileExistsError`. `test_cached_append_after_a_staged_write_raises` failed without the fix. Cost: such a program must commit before it appends.
 
 **What remains.** A copy that the transaction has written is still exempt (calls-33). An append to it after `mv` recreates the file with the cached content, as on ab063ef.
-From reading, a `pipe` between two appends through `filecache::` is lost for the same reason.
+That is caches-3. A `pipe` between two appends was kept when the lead, a model, tried it.

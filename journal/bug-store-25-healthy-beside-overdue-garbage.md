@@ -14,3 +14,5 @@ the effect of a log entry and needs a new feature level. The oracle is unchanged
 
 It showed in one run on real processes: with `grace_period=18s` and `cycle_interval=2s`, a new cluster whose catalog was stopped for 62 s was then healthy
 with no completed cycle. There is no script, because the outage must exceed the alert's minimum threshold of 1 minute, and a script has 30 s.
+
+Seed 1309443 has the same cause: after 24 h 50 min, its epochs summed to 7 h 43 min.
