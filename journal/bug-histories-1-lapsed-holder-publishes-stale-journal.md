@@ -17,3 +17,5 @@ Its write to the database and its rollback then fail with `EIO`, so the journal 
 
 The tester's script uses `BEGIN EXCLUSIVE` and `lease end`. It showed the bug in three of three runs.
 It passes if the holder rolls back first, and with `BEGIN IMMEDIATE`, where the lease ends before SQLite has the exclusive lock.
+
+The tester then ran 36 variants on the fix, of three journal modes, two `synchronous` settings and six timings. All kept the transaction; without the fix, 3 of 12 lost it.
