@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"time"
 )
 
 // Code is a class of errors. It is itself an error, for use as the target of errors.Is.
@@ -114,7 +115,9 @@ type Error struct {
 	Message string
 	// LeaderAddress accompanies NotLeader if the replica knows the leader.
 	LeaderAddress string
-	cause         error
+	// RetryDelay accompanies Overloaded. The caller sends the server no other new request for that long.
+	RetryDelay time.Duration
+	cause      error
 }
 
 func (e *Error) Error() string { return e.Message }
@@ -147,7 +150,7 @@ func Classify(err error) Code {
 func Convert(err error) *Error {
 	converted := &Error{Code: Classify(err), Message: strings.ToValidUTF8(err.Error(), "\uFFFD")}
 	if coded, ok := errors.AsType[*Error](err); ok {
-		converted.LeaderAddress = coded.LeaderAddress
+		converted.LeaderAddress, converted.RetryDelay = coded.LeaderAddress, coded.RetryDelay
 	}
 	return converted
 }

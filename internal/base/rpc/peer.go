@@ -39,6 +39,8 @@ const (
 	// KindCatalog is a member of the catalog.
 	KindCatalog     NodeKind = "catalog replica"
 	KindBlockServer NodeKind = "block server"
+	// KindProxy forwards the requests of clients and block servers. It has no CA key, and no rights of its own to files.
+	KindProxy NodeKind = "proxy"
 	// KindRemoved is a removed block server, which may still hold the last copy of a block.
 	KindRemoved NodeKind = "removed block server"
 	// KindUnlisted is any other: a catalog replica that joins or was removed, or a command that uses authority.toml.

@@ -14,6 +14,8 @@ const (
 	Level1 Level = 1
 	// Level2 is the level of v0.2.0.
 	Level2 Level = 2
+	// Level3 is the level of v0.4.0.
+	Level3 Level = 3
 	// SupportedLevel is the highest level of this release, and the level of a new cluster.
 	SupportedLevel = Level2
 )

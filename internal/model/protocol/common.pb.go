@@ -63,6 +63,8 @@ type Error struct {
 	Code          uint32                 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	LeaderAddress string                 `protobuf:"bytes,3,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
+	// Nanoseconds for which the sender of a shed request must send no other.
+	RetryDelay    int64 `protobuf:"varint,4,opt,name=retry_delay,json=retryDelay,proto3" json:"retry_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -116,6 +118,13 @@ func (x *Error) GetLeaderAddress() string {
 		return x.LeaderAddress
 	}
 	return ""
+}
+
+func (x *Error) GetRetryDelay() int64 {
+	if x != nil {
+		return x.RetryDelay
+	}
+	return 0
 }
 
 // Root identifies the complete content of one version.
@@ -451,11 +460,13 @@ var File_internal_model_protocol_common_proto protoreflect.FileDescriptor
 const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"\n" +
 	"$internal/model/protocol/common.proto\x12\bcowstore\"\a\n" +
-	"\x05Empty\"\\\n" +
+	"\x05Empty\"}\n" +
 	"\x05Error\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12%\n" +
-	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\"\x9b\x01\n" +
+	"\x0eleader_address\x18\x03 \x01(\tR\rleaderAddress\x12\x1f\n" +
+	"\vretry_delay\x18\x04 \x01(\x03R\n" +
+	"retryDelay\"\x9b\x01\n" +
 	"\x04Root\x12\x18\n" +
 	"\apointer\x18\x01 \x01(\fR\apointer\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\x12\x1d\n" +

@@ -2,7 +2,18 @@
 //
 // Method IDs are part of the wire format. Each subject has a range: 1-9 blocks, 10-49 leases, files and
 // commits, 50-59 cluster, 60-89 placement and repair, 90-119 garbage collection, 120-139 consensus, 140-169 access
-// control and backups.
+// control and backups. The methods of feature level 3 have these ranges:
+//
+//	300-319  forwarding and watches of proxies
+//	320-329  administration of proxies
+//	330-349  block requests through proxies
+//	350-369  liveness and work of block servers
+//	370-399  consensus and the catalog's state
+//	400-439  change log, snapshots and namespace history
+//	440-459  caches of mounts
+//	460-499  stores, maintenance, verification and space
+//	500-509  mirrors
+//	510-529  upgrade, recovery and access control
 package protocol
 
 import (
