@@ -2,7 +2,7 @@
 
 R14 polled the members that a possibly stale disk listed, counted empty disks, and believed a replaced machine's marker.
 A grown catalog split, one old disk led alone, and a replica that was behind rolled the catalog back and reused IDs.
-[consensus.md](../docs/consensus.md) has the rule that replaced it.
+[consensus.md](../docs/internals/consensus.md) has the rule that replaced it.
 
 ## Choices
 

@@ -19,7 +19,7 @@ BLOCK_SIZE=4MiB scripts/benchmark.sh "studio --concurrency 16 --duration 60s"
 | overwrite of 16 MiB, ms | 143, 100, 128 | 106, 127, 123 | 0.96 |
 
 No request failed. `studio` was faster in the only uncontended pair, so its 14% may be noise. Saves of 64 KiB were not kept.
-The largest costs are those of [uncached names](bug-names-5-slow-long-listing.md), and of small reads through a descriptor
+The largest costs are those of [uncached names](bugs/bug-names-5-slow-long-listing.md), and of small reads through a descriptor
 that can write: 5,000 repeated reads of 4 KiB took 2 to 3 s instead of 0.03 s, in single runs on a loaded 8-core VM.
 
 A later series, of `studio` alone, includes the padded Raft log. The processors waited for 5 to 226 s in each run.

@@ -46,7 +46,7 @@ segments were not built: growing ones already reach the rate of `dd`, which also
 
 ## Before the release
 
-[docs/performance.md](../docs/performance.md) has the final runs. They correct the sections above in these ways.
+[docs/performance.md](../docs/internals/performance.md) has the final runs. They correct the sections above in these ways.
 
 - The limit of `read` is a measured 69,000/s, not the estimated 170,000. `read` reaches 67% of it, and `get` equals the bare
   program. Twice the peer's `get` would be 12.9 GB/s, above that program's 9.8.

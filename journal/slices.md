@@ -7,7 +7,7 @@ bytes that the disks wrote, and the disks were the limit.
 
 ## Design
 
-The tree stays indexed by block number, and a leaf's slot may be a list of slices ([format](../docs/formats/tree.md#slices)).
+The tree stays indexed by block number, and a leaf's slot may be a list of slices ([format](../docs/internals/formats/tree.md#slices)).
 The bounds (4 blocks and 256 slices in a slot, 4,096 slices and 5% hidden bytes in a leaf) came from a cost model made before
 the implementation. Its figures for the alternatives, which were not built:
 

@@ -1,4 +1,4 @@
-# Alert rules for one cowstore cluster. See docs/monitoring.md.
+# Alert rules for one cowstore cluster. See docs/operations/monitoring.md.
 # The cluster's metrics move with the catalog leader, so every rule aggregates the instance away.
 groups:
   - name: cowstore

@@ -1,5 +1,5 @@
 // Package bridge serves the client library to a parent process, so that the Python package needs no copy of the
-// cluster protocol. docs/formats/bridge.md specifies the messages.
+// cluster protocol. docs/internals/formats/bridge.md specifies the messages.
 package bridge
 
 import (

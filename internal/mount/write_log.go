@@ -14,7 +14,7 @@ import (
 
 // A program that opens with O_TRUNC and then waits for a lock must not remove what the holder writes meanwhile, and a
 // version does not show which of its bytes were written. A mount therefore lists its writes under a lock on the whole
-// file in an extended attribute (docs/formats/catalog.md).
+// file in an extended attribute (docs/internals/formats/catalog.md).
 
 const (
 	writeLogAttribute   = "cowstore.locked-writes"

@@ -1,4 +1,4 @@
-"""Plot latency against offered load, with one panel for each block size. docs/performance.md has the command."""
+"""Plot latency against offered load, for each block size. docs/internals/performance.md has the command."""
 
 import argparse
 import csv

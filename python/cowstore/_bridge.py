@@ -1,4 +1,4 @@
-"""Calls to the `cowstore bridge` child process, which runs the Go library. See docs/formats/bridge.md."""
+"""Calls to the `cowstore bridge` child process, which runs the Go library. See docs/internals/formats/bridge.md."""
 
 import contextlib
 import errno

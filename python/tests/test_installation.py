@@ -39,6 +39,6 @@ def test_guide_runs_after_installation(
     assert list(tmp_path.glob(f"venv/lib/*/site-packages/cowstore-{version}.dist-info"))
 
     monkeypatch.delenv("COWSTORE_BINARY")
-    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python.md").read_text(), re.DOTALL)
+    examples = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/guide/python.md").read_text(), re.DOTALL)
     run_command(python, "-c", "\n".join(examples), directory=tmp_path)
     assert client.rename("/guide", f"/guide-{source}").type == "directory"

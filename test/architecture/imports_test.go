@@ -1,4 +1,4 @@
-// Package architecture tests the import graph against docs/architecture.md.
+// Package architecture tests the import graph against docs/internals/architecture.md.
 package architecture
 
 import (
@@ -45,7 +45,7 @@ func TestGroupsImportOnlyLowerRows(t *testing.T) {
 			require.NotRegexp(t, testSupportName, imported, "%s imports test support", name)
 			if getGroup(imported) != group {
 				require.Less(t, rowIndexes[group], rowIndexes[getGroup(imported)],
-					"%s imports %s, which is not in a lower row of docs/architecture.md", name, imported)
+					"%s imports %s, which is not in a lower row of docs/internals/architecture.md", name, imported)
 			}
 		}
 	}
@@ -126,7 +126,7 @@ func shortenImportPath(importPath string) string {
 
 // readGroupTable maps each group in the first column of the table to the index of its row.
 func readGroupTable(t *testing.T) map[string]int {
-	document, err := os.ReadFile(path.Join(repositoryRoot, "docs/architecture.md"))
+	document, err := os.ReadFile(path.Join(repositoryRoot, "docs/internals/architecture.md"))
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
 	rowIndexes := map[string]int{}

@@ -1,5 +1,6 @@
 // Command faults records what clients see while nodes fail, and checks the record against the promises. The same binary
-// runs the nodes of its clusters, with the production code under package inject. docs/testing.md describes its use.
+// runs the nodes of its clusters, with the production code under package inject. docs/internals/testing.md describes
+// its use.
 package main
 
 import (

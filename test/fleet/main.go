@@ -1,5 +1,5 @@
 // Command fleet merges the results of the hosts of scripts/fleet.sh, and judges them by the limits of
-// docs/performance.md for 64 KiB blocks.
+// docs/internals/performance.md for 64 KiB blocks.
 package main
 
 import (

@@ -16,7 +16,7 @@ import (
 )
 
 // It is off because puts that the disk admits in the first second of its hang can exceed the limit
-// (journal/bug-recorded-81-hung-disk-latency.md).
+// (journal/bugs/bug-recorded-81-hung-disk-latency.md).
 var checksHungDiskLatency = flag.Bool("hung-disk-latency", false, "require the usual latency limits beside a hung disk")
 
 // addStores restarts every server with count more disks.

@@ -19,7 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
-// The defaults keep the tests short. docs/performance.md has the flags of the measurements.
+// The defaults keep the tests short. docs/internals/performance.md has the flags of the measurements.
 var (
 	rate        = flag.Float64("rate", 6, "offered publishes per second")
 	farmRate    = flag.Float64("farm-rate", 15, "publishes per second of the user who overloads the cluster")

@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// truncateBeforeLock opens name with O_TRUNC and calls requestLock. docs/locks.md requires that request within 1 s, so
-// after a longer stall it truncates and requests again.
+// truncateBeforeLock opens name with O_TRUNC and calls requestLock. docs/guide/locks.md requires that request within 1
+// s, so after a longer stall it truncates and requests again.
 func (m *mount) truncateBeforeLock(name string, requestLock func(*os.File)) *os.File {
 	start := time.Now()
 	file := m.beginSave(name, "")

@@ -12,7 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-const relativeGuidePath = "../../docs/mount.md"
+const relativeGuidePath = "../../docs/guide/mount.md"
 
 // TestPrograms runs each script of testdata, which exits with an error if its programs fail or disagree with a local
 // file system. $PEER is a second mount, so that verification reads from the cluster and not from the page cache.
@@ -47,7 +47,7 @@ func TestPrograms(t *testing.T) {
 	runScenarios(t, scenarios)
 }
 
-// testGuide runs the console examples of docs/mount.md, and compares their output. A * there matches any text.
+// testGuide runs the console examples of docs/guide/mount.md, and compares their output. A * there matches any text.
 func testGuide(t *testing.T, m *mount) {
 	guide, err := os.ReadFile(relativeGuidePath)
 	require.NoError(t, err)

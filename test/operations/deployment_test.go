@@ -37,7 +37,7 @@ test "$(curl -s http://10.0.0.1:9400/metrics; echo $?)" = 7
 cowstore status | grep '4 of 4 up'
 cowstore catalog ls | grep -w c1
 
-# Every catalog machine loses its directory, and is restored as docs/backup.md describes.
+# Every catalog machine loses its directory, and is restored as docs/operations/backup.md describes.
 cowstore catalog backup-schedule --directory /mnt/backup/cowstore
 for name in a b c d e; do cowstore mkdir /lost-$name; done
 exported_sequence=$(cowstore audit --limit 1 | awk 'END {print $1}')
@@ -70,7 +70,8 @@ func TestDeploymentGuide(t *testing.T) {
 	}
 	// The time of each command tells a hang from a slow machine.
 	directory, script := t.TempDir(), "PS4='+ ${SECONDS}s '\n"
-	for _, match := range shellBlockPattern.FindAllStringSubmatch(readText(t, repositoryRoot+"/docs/deployment.md"), -1) {
+	guide := readText(t, repositoryRoot+"/docs/operations/deployment.md")
+	for _, match := range shellBlockPattern.FindAllStringSubmatch(guide, -1) {
 		script += match[1]
 	}
 	script = strings.Replace(script, "\nEOF\n", "\nEOF\n"+hostListConversion, 1)

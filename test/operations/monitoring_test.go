@@ -152,7 +152,7 @@ func TestDashboardAndRulesOnARealPrometheus(t *testing.T) {
 		})
 	}
 
-	documentedNames := metricNamePattern.FindAllString(readText(t, repositoryRoot+"/docs/monitoring.md"), -1)
+	documentedNames := metricNamePattern.FindAllString(readText(t, repositoryRoot+"/docs/operations/monitoring.md"), -1)
 	for _, target := range append(f.listNodes(catalogRole), f.listNodes(blockServerRole)[0]) {
 		_, scraped := fetchURL(target.MetricsAddress, "/metrics")
 		lint := exec.Command("promtool", "check", "metrics")

@@ -154,7 +154,8 @@ func (f *fixture) startNodes(program release, names ...string) {
 	}
 }
 
-// restartNodes follows docs/deployment.md: it restarts one node at a time, and waits until that node is ready.
+// restartNodes follows docs/operations/deployment.md: it restarts one node at a time, and waits until that node is
+// ready.
 func (f *fixture) restartNodes(program release, names ...string) {
 	for _, name := range names {
 		f.stopNodes(name)

@@ -8,5 +8,5 @@
 //	shardresult  encodes the live keys for one server
 //	spool        keeps them on that server until the coordinator releases the cycle
 //
-// The worker then passes the live keys to store.Sweep. docs/garbage-collection.md describes the whole.
+// The worker then passes the live keys to store.Sweep. docs/internals/garbage-collection.md describes the whole.
 package gc

@@ -10,8 +10,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
-// These assertions repeat the rules of docs/promises.md where bytes are freed. A violation takes the store offline,
-// after which no edit becomes durable and so nothing is deallocated.
+// These assertions repeat the rules of docs/reference/promises.md where bytes are freed. A violation takes the store
+// offline, after which no edit becomes durable and so nothing is deallocated.
 
 func (d *disk) failInvariant(format string, arguments ...any) error {
 	return d.index.Fail(fmt.Errorf("invariant violated: "+format, arguments...))

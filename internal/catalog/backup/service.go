@@ -2,7 +2,7 @@
 // every replica.
 //
 // While backups are scheduled, a GC cycle is released only once a backup at or after its revision is durable, so the
-// newest backup never references a swept block. docs/backup.md describes the procedures.
+// newest backup never references a swept block. docs/operations/backup.md describes the procedures.
 package backup
 
 import (

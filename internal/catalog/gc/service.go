@@ -1,7 +1,8 @@
 // Package gc is the catalog side of garbage collection.
 //
 // The cycle commands are part of the replicated state machine and alone decide what may be swept. The leader proposes
-// them when they are due, and assigns shards to the workers that poll it. docs/garbage-collection.md has an overview.
+// them when they are due, and assigns shards to the workers that poll it. docs/internals/garbage-collection.md has an
+// overview.
 package gc
 
 import (

@@ -13,5 +13,5 @@
 // superseded or deleted before purgeBefore may be purged unless it is pinned (R4). A directory of any size is therefore
 // deleted, restored and retired atomically, and purged in batches.
 //
-// docs/formats/catalog.md lists the tables and commands.
+// docs/internals/formats/catalog.md lists the tables and commands.
 package namespace

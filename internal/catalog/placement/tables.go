@@ -8,7 +8,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// The tables of the cluster map. docs/formats/cluster-map.md describes their keys.
+// The tables of the cluster map. docs/internals/formats/cluster-map.md describes their keys.
 var (
 	serverTable            = state.NewTable[placementpb.Server](96)
 	storeTable             = state.NewTable[placementpb.Store](97)

@@ -183,7 +183,7 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 			alert.Message = fmt.Sprintf("the state of catalog replica %s differs from another's, and neither has a majority",
 				replica.Name)
 			alert.Remedy = "run `cowstore gc pause`, and start every catalog replica so that a majority can decide; " +
-				"if this alert lasts, choose a state as \"State checks\" in docs/backup.md describes"
+				"if this alert lasts, choose a state as \"State checks\" in docs/operations/backup.md describes"
 		}
 		status.Healthy, status.Alerts = false, append(status.Alerts, alert)
 	}

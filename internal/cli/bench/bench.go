@@ -1,5 +1,5 @@
 // Package bench runs the standard workloads against a cluster through the public client library. Every byte that a
-// workload reads is checked. docs/performance.md describes the workloads.
+// workload reads is checked. docs/internals/performance.md describes the workloads.
 package bench
 
 import (

@@ -11,7 +11,7 @@ import (
 )
 
 // A writer bounds the cost of reading and keeping each leaf that it stores, so no version is ever compacted later.
-// docs/formats/tree.md states the bounds, and journal/slices.md has the alternatives.
+// docs/internals/formats/tree.md states the bounds, and journal/slices.md has the alternatives.
 const (
 	maxSlotBlocks = 4
 	// Once the smallest blocks of a slot are being coalesced, one of up to coalesceRatio times their sum joins them.

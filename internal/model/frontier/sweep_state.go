@@ -82,7 +82,8 @@ func (s *SweepState) addSkipped(family block.FamilyID, earlier Set) {
 	s.Skipped[family] = earlier
 }
 
-// Encode returns the encoding of level, which docs/formats/gc.md describes. Equal states have equal encodings.
+// Encode returns the encoding of level, which docs/internals/formats/gc.md describes. Equal states have equal
+// encodings.
 func (s SweepState) Encode(level feature.Level) []byte {
 	output := s.Closed.appendEncoding(binary.AppendUvarint(nil, s.Cycle))
 	families := slices.Sorted(maps.Keys(s.Skipped))

@@ -22,7 +22,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Chunk is one message of a shard result. docs/formats/gc.md describes the encoding.
+// Chunk is one message of a shard result. docs/internals/formats/gc.md describes the encoding.
 type Chunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard *protocol.ShardID      `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`

@@ -24,7 +24,7 @@ const (
 	defaultUserLeaseLimit    = 100_000
 )
 
-// Settings are stored in the catalog. docs/configuration.md describes each one.
+// Settings are stored in the catalog. docs/reference/configuration.md describes each one.
 type Settings struct {
 	BlockSize     int
 	EpochInterval time.Duration

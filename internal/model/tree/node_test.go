@@ -12,7 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// encodeVersion1Node returns a node of level 2 with a hole and one pointer, as docs/formats/tree.md specifies it.
+// encodeVersion1Node returns a node of level 2 with a hole and one pointer, as docs/internals/formats/tree.md specifies
+// it.
 func encodeVersion1Node(t require.TestingT) []byte {
 	encoded, err := hex.DecodeString("01" + "02" + "0200" + strings.Repeat("00", 40) +
 		"0300000000000000" + "04000000" + "05000000" + "06000000" + "07000000" + "08" + strings.Repeat("00", 15))

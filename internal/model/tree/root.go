@@ -1,7 +1,7 @@
 // Package tree implements the copy-on-write radix tree that maps a file's block indexes to slots: pointers or slices.
 //
 // The package does no I/O of its own: nodes are read through a Loader, and new nodes are handed to a callback.
-// docs/formats/tree.md specifies the format.
+// docs/internals/formats/tree.md specifies the format.
 package tree
 
 import (

@@ -32,7 +32,7 @@ const (
 	maximumTimeout  = 24 * time.Hour
 )
 
-// frameHeader precedes each body and payload. docs/formats/protocol.md has the layout.
+// frameHeader precedes each body and payload. docs/internals/formats/protocol.md has the layout.
 type frameHeader struct {
 	kind          frameKind
 	method        uint16

@@ -1,7 +1,7 @@
 // Package metrics exposes a node's Prometheus metrics, health and profiles over HTTP.
 //
 // The services keep plain counters, which are read only when a scrape arrives. Requests are the one thing that this
-// package measures itself. docs/monitoring.md lists every metric.
+// package measures itself. docs/operations/monitoring.md lists every metric.
 package metrics
 
 import (

@@ -11,7 +11,7 @@ import (
 // Property names what a Violation contradicts.
 type Property string
 
-// The properties. docs/testing.md relates them to the promises.
+// The properties. docs/internals/testing.md relates them to the promises.
 const (
 	Linearizable     Property = "linearizable"
 	WholeVersion     Property = "whole_version"

@@ -10,7 +10,7 @@ import (
 // Race names an interleaving in which a promise is at risk. A run without it says nothing about that risk.
 type Race = string
 
-// The races. docs/testing.md describes each one.
+// The races. docs/internals/testing.md describes each one.
 const (
 	LookupDuringCommit     Race = "lookup_during_commit"
 	LookupDuringMultiFile  Race = "lookup_during_multi_file_commit"

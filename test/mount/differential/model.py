@@ -1,4 +1,4 @@
-"""The differences from a local file system that docs/mount.md and docs/locks.md list.
+"""The differences from a local file system that docs/guide/mount.md and docs/guide/locks.md list.
 
 The local file system supplies every expected result. This model only tells which results the guides leave open.
 """

@@ -1,7 +1,7 @@
 // Package shardresult encodes the live keys that one attempt at a shard found for one server.
 //
 // A result is a sequence of bounded chunks. The last has a trailer with the coverage, the key count and a checksum, so
-// an empty result differs from a truncated or absent one (R9). docs/formats/gc.md describes the encoding.
+// an empty result differs from a truncated or absent one (R9). docs/internals/formats/gc.md describes the encoding.
 package shardresult
 
 import (

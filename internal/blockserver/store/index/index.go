@@ -1,4 +1,5 @@
-// Package index keeps a store's block rows and its bookkeeping in Pebble. docs/formats/store.md gives the layout.
+// Package index keeps a store's block rows and its bookkeeping in Pebble. docs/internals/formats/store.md gives the
+// layout.
 //
 // Pebble's write-ahead log is off, because the segments are the log. After a crash the index therefore holds a prefix
 // of the committed batches that includes every batch committed before the last Flush.

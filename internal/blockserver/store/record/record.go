@@ -1,4 +1,5 @@
-// Package record encodes the self-describing records of a segment file. docs/formats/store.md gives the layout.
+// Package record encodes the self-describing records of a segment file. docs/internals/formats/store.md gives the
+// layout.
 package record
 
 import (

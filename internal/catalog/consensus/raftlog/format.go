@@ -10,7 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// The layout is specified in docs/formats/raft-log.md.
+// The layout is specified in docs/internals/formats/raft-log.md.
 const (
 	formatVersion   = 1
 	checksumSize    = 4

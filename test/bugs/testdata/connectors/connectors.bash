@@ -15,13 +15,13 @@ fill_cluster() {
   done
 }
 
-# start_samba exports the mount $1 with the share of docs/mount.md on a loopback port, with the configuration $1.conf.
+# start_samba exports the mount $1 with the share of docs/guide/mount.md on a loopback port, with the configuration $1.conf.
 # The share "local" has the same settings and the directory $1.local. The user is root, with the password "test".
 start_samba() {
   local state=$work_directory/$1.samba configuration=$work_directory/$1.conf port name share
   mkdir "$state" "$1.local"
   port=$(python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).getsockname()[1])')
-  share=$(sed -n '/^\[store\]/,/^`/ { /^`/d; p }' "$repository/docs/mount.md")
+  share=$(sed -n '/^\[store\]/,/^`/ { /^`/d; p }' "$repository/docs/guide/mount.md")
   {
     printf '%s\n' '[global]' "smb ports = $port" 'interfaces = 127.0.0.1' 'bind interfaces only = yes' \
       'disable netbios = yes' 'multicast dns register = no' 'load printers = no' "log file = $state/log"

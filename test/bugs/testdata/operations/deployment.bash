@@ -1,4 +1,4 @@
-# Sourced after common.sh. It follows docs/deployment.md, with a loopback address and a directory machines/INDEX for each machine.
+# Sourced after common.sh. It follows docs/operations/deployment.md, with a loopback address and a directory machines/INDEX for each machine.
 # shellcheck disable=SC2154
 subnet=127.$((RANDOM % 200 + 20)).$((RANDOM % 250))
 export COWSTORE_CONFIG=$work_directory/studio/admin.toml
