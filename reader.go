@@ -28,11 +28,16 @@ func ComputeDigest(blockContent []byte) Digest { return Digest(content.ComputeDi
 //
 // Read, Seek and WriteTo share an offset and must not run concurrently. The other methods are safe for concurrent use.
 type Reader struct {
-	ctx      context.Context
+	*openVersion
+	ctx    context.Context
+	offset int64
+}
+
+// openVersion is the state that a Reader shares with the results of its WithContext.
+type openVersion struct {
 	client   *Client
 	pin      *session.Pin
 	content  *content.Reader
-	offset   int64
 	isClosed atomic.Bool
 	hasRead  atomic.Bool
 }
@@ -56,7 +61,7 @@ func (c *Client) OpenVersion(ctx context.Context, path string, version Version) 
 
 // newReader takes ownership of pin.
 func (c *Client) newReader(ctx context.Context, pin *session.Pin) (*Reader, error) {
-	reader := &Reader{ctx: ctx, client: c, pin: pin}
+	reader := &Reader{openVersion: &openVersion{client: c, pin: pin}, ctx: ctx}
 	err := checkRegularFile(pin.File)
 	if err == nil {
 		reader.content, err = c.content.NewReader(pin.File.Root)
@@ -66,6 +71,12 @@ func (c *Client) newReader(ctx context.Context, pin *session.Pin) (*Reader, erro
 		return nil, err
 	}
 	return reader, nil
+}
+
+// WithContext returns a Reader of the same version whose reads ctx governs, and whose offset starts at 0. Closing
+// either Reader closes both.
+func (r *Reader) WithContext(ctx context.Context) *Reader {
+	return &Reader{openVersion: r.openVersion, ctx: ctx}
 }
 
 // Info describes the open version.

@@ -36,6 +36,12 @@ func (a *application) dialClient(ctx context.Context, options ...cowstore.Option
 	if err != nil {
 		return nil, err
 	}
+	return a.dialWithConfig(ctx, configuration, options...)
+}
+
+func (a *application) dialWithConfig(
+	ctx context.Context, configuration cowstore.Config, options ...cowstore.Option,
+) (*cowstore.Client, error) {
 	if a.hasTimeout {
 		options = append(options, cowstore.WithTimeout(a.timeout))
 	}

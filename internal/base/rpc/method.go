@@ -118,7 +118,9 @@ func (m Method[Request, Response]) CallWithPayload(
 	if err := checkBody(m.Descriptor, body, err); err != nil {
 		return nil, nil, err
 	}
+	ctx, endCall := beginObservedCall(ctx, m.Descriptor, request)
 	reply, err := caller.Call(ctx, address, m.Descriptor, body, payload)
+	endCall(err)
 	if err != nil {
 		return nil, nil, err
 	}
