@@ -90,6 +90,7 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.CatalogCount, "catalogs", 3, "number of catalog replicas")
 	command.Flags().IntVar(&options.BlockServerCount, "block-servers", 6, "number of block servers")
+	command.Flags().IntVar(&options.ProxyCount, "proxies", 0, "number of proxies")
 	command.Flags().Var((*sizeFlag)(&options.Capacity), "capacity", "limit on each store's allocated bytes")
 	command.Flags().IntVar(&options.StoreCount, "stores", 0, "number of stores of each block server (default 1)")
 	command.Flags().BoolVar(&options.HasHardDisks, "hard-disks", false,
@@ -115,6 +116,7 @@ func (d *devCommands) openOrCreateCluster(
 	for name, isEqual := range map[string]bool{
 		"catalogs":      options.CatalogCount == cluster.Options.CatalogCount,
 		"block-servers": options.BlockServerCount == cluster.Options.BlockServerCount,
+		"proxies":       options.ProxyCount == cluster.Options.ProxyCount,
 		"capacity":      options.Capacity == cluster.Options.Capacity,
 		"stores":        max(options.StoreCount, 1) == max(cluster.Options.StoreCount, 1),
 		"hard-disks":    options.HasHardDisks == cluster.Options.HasHardDisks,

@@ -67,7 +67,7 @@ func newInitCommand(app *application) *cobra.Command {
   NAME/           for each catalog replica, its node.toml and its bootstrapped data directory
 
 Move each NAME/ to its machine and run ` + "`cowstore catalog run --config NAME/node.toml`" + ` there.
-Then add block servers with ` + "`cowstore init block-server`.",
+Then add block servers with ` + "`cowstore init block-server`, and proxies with `cowstore init proxy`.",
 		Example: "  cowstore init --dir studio --catalog c1=10.0.0.1:7400 --catalog c2=10.0.0.2:7400 --catalog " +
 			"c3=10.0.0.3:7400",
 		Args: cobra.NoArgs,
@@ -86,7 +86,8 @@ Then add block servers with ` + "`cowstore init block-server`.",
 		})
 	_ = command.MarkFlagRequired("catalog")
 	registerMetricsFlag(command, &options.MetricsAddress)
-	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory))
+	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory),
+		newInitProxyCommand(app, &directory))
 	return command
 }
 

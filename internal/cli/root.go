@@ -88,6 +88,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newDevCommand(app),
 		newInitCommand(app),
 		newBlockServerCommand(app),
+		newProxyCommand(app),
 		newStatusCommand(app),
 		newVerifyCommand(app),
 		newGCCommand(app),

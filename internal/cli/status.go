@@ -110,6 +110,9 @@ func formatStatus(status *protocol.ClusterStatus) [][]string {
 	if status.Leader != "" {
 		rows = append(rows, []string{"  state check:", formatStateChecks(status.Nodes)})
 		rows = append(rows, formatNodes("Block servers:", "block-server", status.Nodes)...)
+		if slices.ContainsFunc(status.Nodes, (*protocol.NodeStatus).IsProxy) {
+			rows = append(rows, formatNodes("Proxies:", protocol.ProxyRole, status.Nodes)...)
+		}
 		rows = append(rows,
 			[]string{
 				"Space:",

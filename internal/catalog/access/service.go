@@ -129,7 +129,8 @@ func (s *Service) listRevocations(
 // SetIdentities takes ownership of list, and adds it to the following answers to ListRevocations.
 func (s *Service) SetIdentities(list *protocol.IdentityList) {
 	hash := fnv.New64a()
-	fmt.Fprint(hash, list.Catalogs, list.BlockServers, list.RemovedBlockServers, list.KeptBytesByWriter)
+	fmt.Fprint(hash, list.Catalogs, list.BlockServers, list.RemovedBlockServers, list.RemovedProxies,
+		list.KeptBytesByWriter)
 	list.Fingerprint = hash.Sum64()
 	s.identities.Store(list)
 }

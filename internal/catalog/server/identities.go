@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	"github.com/timbrel-animation/cowstore/internal/catalog/proxies"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -26,6 +27,7 @@ func (s *Server) RefreshRevocations(
 	identities := &protocol.IdentityList{Catalogs: slices.Compact(slices.Sorted(slices.Values(names)))}
 	err := s.Database.ReadLocal(func(reader state.Reader) error {
 		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
+		identities.RemovedProxies = proxies.ListRemovedNames(reader)
 		identities.KeptBytesByWriter = computeKeptBytesByWriter(reader)
 		return nil
 	})

@@ -19,6 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	"github.com/timbrel-animation/cowstore/internal/catalog/proxies"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
 	"github.com/timbrel-animation/cowstore/internal/catalog/upgrade"
@@ -87,6 +88,7 @@ type Server struct {
 	StateCheck *statecheck.Service
 	Upgrade    *upgrade.Service
 	NodeCheck  *nodecheck.Service
+	Proxies    *proxies.Service
 
 	name      string
 	scheduler sched.Scheduler
@@ -110,6 +112,7 @@ func RegisterCommands(machine *state.Machine) {
 	audit.RegisterCommands(machine)
 	gc.RegisterCommands(machine)
 	placement.RegisterCommands(machine)
+	proxies.RegisterCommands(machine)
 	backup.RegisterCommands(machine)
 	statecheck.RegisterCommands(machine)
 }
@@ -147,6 +150,9 @@ func New(options Options) *Server {
 		ListFaultDurations:    server.NodeCheck.ListFaultDurations,
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
+	})
+	server.Proxies = proxies.NewService(proxies.Options{
+		Scheduler: scheduler, Database: database, Caller: options.Caller, PingInterval: options.PollInterval,
 	})
 	server.Upgrade = upgrade.NewService(upgrade.Options{
 		Scheduler: scheduler, Database: database, Caller: options.Caller, BuildStatus: server.buildUserStatus,
@@ -222,6 +228,7 @@ func New(options Options) *Server {
 		newLeaderTask("audit", server.Audit.RunLeader),
 		newLeaderTask("state check", server.StateCheck.RunLeader),
 		newLeaderTask("node check", server.NodeCheck.RunLeader),
+		newLeaderTask("proxy check", server.Proxies.RunLeader),
 		newLeaderTask("lock", server.Locks.RunLeader),
 	}
 	return server
@@ -233,6 +240,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Locks.RegisterHandlers(mux)
 	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)
+	s.Proxies.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
 	s.Combiner.RegisterHandlers(mux)
 	s.Backups.RegisterHandlers(mux)

@@ -42,6 +42,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.StateCheck.ReportStatus(status)
 	s.Placement.ReportStatus(reader, status)
 	s.NodeCheck.ReportStatus(status)
+	s.Proxies.ReportStatus(reader, status)
 	s.Collector.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
@@ -55,17 +56,17 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 func (s *Server) listNodes() (nodes []*protocol.NodeStatus) {
 	// After an error, no node is checked until the next call.
 	_ = s.Database.ReadLocal(func(reader state.Reader) error {
-		nodes = s.buildUserStatus(reader).Nodes
+		nodes = slices.DeleteFunc(s.buildUserStatus(reader).Nodes, (*protocol.NodeStatus).IsProxy)
 		return nil
 	})
 	return nodes
 }
 
-// updateHealth clears status.Healthy if a node is down or behind, or an alert is critical.
+// updateHealth clears status.Healthy if a node other than a proxy is down or behind, or an alert is critical.
 func updateHealth(status *protocol.ClusterStatus) {
 	status.Healthy = status.Healthy && !slices.ContainsFunc(status.Alerts, (*protocol.Alert).GetCritical)
 	for _, node := range status.Nodes {
-		status.Healthy = status.Healthy && node.Up && node.Current
+		status.Healthy = status.Healthy && (node.Up && node.Current || node.IsProxy())
 	}
 }
 

@@ -21,12 +21,14 @@ import (
 const (
 	RoleCatalog     = "catalog"
 	RoleBlockServer = "block-server"
+	RoleProxy       = "proxy"
 )
 
 const (
 	maxCatalogCount     = 9
 	minBlockServerCount = 3
 	maxBlockServerCount = 2000
+	maxProxyCount       = 64
 	maxStoreCount       = 100
 )
 
@@ -37,6 +39,7 @@ var ErrNoCluster = errors.New("no development cluster")
 type Options struct {
 	CatalogCount     int `toml:"catalog_count"`
 	BlockServerCount int `toml:"block_server_count"`
+	ProxyCount       int `toml:"proxy_count,omitzero"`
 	// Capacity limits the allocated bytes of each store. With 0, only the file system does.
 	Capacity int64 `toml:"capacity"`
 	// StoreCount is the number of stores of each block server. 0 means 1.
@@ -55,6 +58,9 @@ func (o Options) validate() error {
 	if o.BlockServerCount < minBlockServerCount || o.BlockServerCount > maxBlockServerCount {
 		return errcode.InvalidArgument.Errorf("block-servers=%d must be from %d (one for each copy of a block) to %d",
 			o.BlockServerCount, minBlockServerCount, maxBlockServerCount)
+	}
+	if o.ProxyCount < 0 || o.ProxyCount > maxProxyCount {
+		return errcode.InvalidArgument.Errorf("proxies=%d must be from 0 to %d", o.ProxyCount, maxProxyCount)
 	}
 	if o.StoreCount < 0 || o.StoreCount > maxStoreCount {
 		return errcode.InvalidArgument.Errorf("stores=%d must be from 1 to %d", o.StoreCount, maxStoreCount)
@@ -94,6 +100,15 @@ func Create(directory, executable string, options Options) (*Cluster, error) {
 	}
 	for range options.BlockServerCount {
 		if _, err := content.addBlockServer(authority); err != nil {
+			return nil, err
+		}
+	}
+	for range options.ProxyCount {
+		proxy, err := content.allocateNode(RoleProxy)
+		if err != nil {
+			return nil, err
+		}
+		if err := authority.AddProxy(proxy, config.Proxy{}); err != nil {
 			return nil, err
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,11 +84,15 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 			lastFailure = time.Now()
 			return false, nil
 		}
-		return status.Healthy && haveAllJoined(ctx, admin, status, nodeCount) || time.Since(lastFailure) > healthTimeout, nil
+		isComplete := status.Healthy && !slices.ContainsFunc(status.Nodes, isDown) &&
+			haveAllJoined(ctx, admin, status, nodeCount)
+		return isComplete || time.Since(lastFailure) > healthTimeout, nil
 	})
 }
 
-// haveAllJoined reports whether nodeCount nodes are in status, or are block servers that were removed.
+func isDown(node *protocol.NodeStatus) bool { return !node.Up }
+
+// haveAllJoined reports whether nodeCount nodes are in status, or were removed.
 func haveAllJoined(
 	ctx context.Context, admin *connection.Connection, status *protocol.ClusterStatus, nodeCount int,
 ) bool {
@@ -96,14 +101,16 @@ func haveAllJoined(
 	}
 	list, err := catalogclient.Call(ctx, admin.Catalog, protocol.ListRevocations,
 		&protocol.ListRevocationsRequest{IdentitiesFingerprint: new(uint64)})
-	return err == nil && len(status.Nodes)+len(list.GetIdentities().GetRemovedBlockServers()) >= nodeCount
+	removedCount := len(list.GetIdentities().GetRemovedBlockServers()) + len(list.GetIdentities().GetRemovedProxies())
+	return err == nil && len(status.Nodes)+removedCount >= nodeCount
 }
 
 // checkProcesses returns the number of nodes, or an error that quotes the log of one that has exited.
+// A proxy exits if it was removed, and the cluster serves without it.
 func (c *Cluster) checkProcesses() (int, error) {
 	nodes, err := c.ListNodes()
 	for _, node := range nodes {
-		if !node.Running {
+		if !node.Running && node.Role != RoleProxy {
 			log, _ := os.ReadFile(node.LogFile)
 			lines := strings.Split(strings.TrimSpace(string(log)), "\n")
 			return 0, fmt.Errorf("node %s exited; %s ends with: %s",

@@ -33,7 +33,7 @@ type Node struct {
 	pidFile pidFile
 }
 
-// ListNodes returns the catalog replicas, then the block servers in the order of their creation.
+// ListNodes returns the nodes in the order of their creation, which begins with the catalog replicas.
 func (c *Cluster) ListNodes() ([]Node, error) {
 	content, err := loadManifest(c.directory)
 	if err != nil {

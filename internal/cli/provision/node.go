@@ -85,6 +85,11 @@ func (a *Authority) AddBlockServer(options NodeOptions, server config.BlockServe
 	return a.writeNode(options, rpc.KindBlockServer, &server.Node, &server)
 }
 
+// AddProxy completes proxy with the node's identity, and writes its configuration.
+func (a *Authority) AddProxy(options NodeOptions, proxy config.Proxy) error {
+	return a.writeNode(options, rpc.KindProxy, &proxy.Node, &proxy)
+}
+
 func (a *Authority) writeCatalog(options NodeOptions) error {
 	catalog := config.Catalog{
 		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
@@ -107,8 +112,12 @@ func (a *Authority) writeNode(
 		Address:        options.Address,
 		ListenAddress:  options.ListenAddress,
 		MetricsAddress: options.MetricsAddress,
-		TokenKey:       a.TokenKey,
 		Client:         client,
+	}
+	if kind == rpc.KindProxy {
+		node.Kind = kind
+	} else {
+		node.TokenKey = a.TokenKey
 	}
 	issued, err := a.validateNewNode(*node, document)
 	if err != nil {

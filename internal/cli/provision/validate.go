@@ -98,6 +98,10 @@ func (a *Authority) validateNewNode(node config.Node, document config.Document) 
 			err = cmp.Or(err, fmt.Errorf("address=%s is already that of catalog replica %s", address, member.Name))
 		}
 	}
+	if proxy, ok := document.(*config.Proxy); ok {
+		issued.Rack = proxy.Rack
+		err = cmp.Or(err, validateFailureDomain("rack", proxy.Rack))
+	}
 	if server, ok := document.(*config.BlockServer); ok {
 		issued.Machine, issued.Rack = server.Machine, server.Rack
 		err = cmp.Or(err, validateFailureDomain("machine", server.Machine), validateFailureDomain("rack", server.Rack))

@@ -346,7 +346,7 @@ func (x *Alert) GetCritical() bool {
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	// "catalog" or "block-server".
+	// "catalog", "block-server" or "proxy".
 	Role    string `protobuf:"bytes,2,opt,name=role,proto3" json:"role,omitempty"`
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Up      bool   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`

@@ -2,7 +2,7 @@
 //
 // A certificate names an identity, not an address: the common name is the node's or user's name, the
 // organizational unit is its rpc.Role, and the subject's serial number is its credential ID.
-// A block server's organization is its rpc.NodeKind.
+// A node's organization is its rpc.NodeKind.
 // A node can therefore move to another address with the same certificate.
 package auth
 

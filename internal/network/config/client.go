@@ -55,6 +55,8 @@ type Credentials struct {
 	Insecure bool   `toml:"insecure,omitempty"`
 	Name     string `toml:"name"`
 	Role     string `toml:"role"`
+	// Kind is set for a proxy. Like Name and Role, servers trust it only in an insecure cluster.
+	Kind rpc.NodeKind `toml:"kind,omitempty"`
 	// CredentialID is set for a user that `cowstore user add` created.
 	CredentialID uint64 `toml:"credential_id,omitzero"`
 	// CA, Certificate and Key are PEM-encoded.
@@ -74,7 +76,7 @@ func (c Credentials) String() string {
 // Peer returns the identity that the credentials claim. An invalid Role gets the lowest privilege.
 func (c Credentials) Peer() rpc.Peer {
 	role, _ := rpc.ParseRole(c.Role)
-	return rpc.Peer{Name: c.Name, Role: role, CredentialID: c.CredentialID}
+	return rpc.Peer{Name: c.Name, Role: role, CredentialID: c.CredentialID, Kind: c.Kind}
 }
 
 // ClientTLS returns the configuration for outgoing connections, or nil if the cluster is insecure.

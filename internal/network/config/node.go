@@ -14,7 +14,7 @@ import (
 // TokenKeySize is the length of Node.TokenKey in bytes.
 const TokenKeySize = 32
 
-// Node holds the keys that catalog replicas and block servers share.
+// Node holds the keys that all kinds of node share.
 type Node struct {
 	// Address is the HOST:PORT at which others reach the node.
 	Address string `toml:"address"`
@@ -23,8 +23,8 @@ type Node struct {
 	MetricsAddress string `toml:"metrics_address,omitempty"`
 	// ProfileAddress serves Go profiles. They are off if it is empty.
 	ProfileAddress string `toml:"profile_address,omitempty"`
-	// TokenKey signs lease tokens. All nodes of a cluster hold the same key, and no user does.
-	TokenKey Secret `toml:"token_key" json:"-"`
+	// TokenKey signs lease tokens. Catalog replicas and block servers hold the same key, and nobody else does.
+	TokenKey Secret `toml:"token_key,omitempty" json:"-"`
 	Client
 }
 
@@ -33,6 +33,10 @@ func (n Node) Validate() error {
 	if len(n.TokenKey) != TokenKeySize {
 		return fmt.Errorf("token_key has %d bytes, expected %d", len(n.TokenKey), TokenKeySize)
 	}
+	return n.validateEndpoints()
+}
+
+func (n Node) validateEndpoints() error {
 	return cmp.Or(
 		ValidateAddress("address", n.Address),
 		validateOptionalAddress("listen_address", n.ListenAddress),

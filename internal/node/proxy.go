@@ -1,0 +1,81 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
+	"github.com/timbrel-animation/cowstore/internal/node/metrics"
+)
+
+// registrationInterval bounds how long a removed proxy runs on, and a restored catalog lacks a proxy.
+const registrationInterval = 5 * time.Second
+
+// RunProxy runs a standalone proxy until ctx ends. It fails once the catalog refuses the proxy, because it was removed
+// or the cluster's upgrade is not finalized.
+func RunProxy(ctx context.Context, node config.Proxy) error {
+	caller, err := newCaller(node.Node)
+	if err != nil {
+		return err
+	}
+	defer caller.Close()
+	catalog := catalogclient.New(sched.System, caller, node.Catalogs, catalogTimeout)
+	registration := &proxyRegistration{catalog: catalog, request: &protocol.Proxy{Address: node.Address, Rack: node.Rack}}
+
+	var mux rpc.Mux
+	rpc.Handle(&mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	// A proxy runs only at this level.
+	getLevel := func() feature.Level { return feature.Level3 }
+	registerProgramHandler(&mux, getLevel)
+	mux.Wrap(WrapHandler)
+	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: getLevel},
+		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, func(metrics.Scrape) {}),
+		registration.run,
+	)
+}
+
+// proxyRegistration keeps a proxy in the catalog's registry.
+type proxyRegistration struct {
+	catalog      *catalogclient.Client
+	request      *protocol.Proxy
+	isRegistered atomic.Bool
+}
+
+// run registers the proxy periodically, until ctx ends or the catalog refuses it.
+func (r *proxyRegistration) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		_, err := catalogclient.Call(ctx, r.catalog, protocol.RegisterProxy, r.request)
+		r.isRegistered.Store(err == nil)
+		switch errcode.Classify(err) {
+		case 0:
+		case errcode.UnsupportedVersion:
+			return fmt.Errorf("a proxy starts only after `cowstore upgrade finalize`: %w", err)
+		case errcode.PermissionDenied, errcode.Conflict, errcode.InvalidArgument, errcode.LimitExceeded:
+			return fmt.Errorf("register the proxy: %w", err)
+		default:
+			if ctx.Err() == nil {
+				slog.Warn("register the proxy", "error", err)
+			}
+		}
+		_ = sched.Sleep(ctx, sched.System, registrationInterval) // It fails only when ctx ends.
+	}
+	return nil
+}
+
+func (r *proxyRegistration) checkReadiness() error {
+	if !r.isRegistered.Load() {
+		return errors.New("the catalog has not confirmed this proxy's registration")
+	}
+	return nil
+}
