@@ -89,7 +89,6 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		newInfallibleTask(func(ctx context.Context) { openRevocations().RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
 		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, directories) }),
-		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),
 		newInfallibleTask(limiter.Run),

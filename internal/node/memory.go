@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"math"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -18,12 +17,6 @@ const (
 	// A memory limit is a multiple of memoryLimitStep above the budget, because each change stops the world.
 	memoryLimitStep     = 16 << 20
 	memoryLimitInterval = 200 * time.Millisecond
-
-	// A process is idle if it allocates less than idleAllocationBytes in idleInterval.
-	idleInterval        = 10 * time.Second
-	idleAllocationBytes = 16 << 20
-	// idleMemoryBudget is the memory that an idle process keeps without a forced collection.
-	idleMemoryBudget = 24 << 20
 )
 
 func readRuntimeBytes(name string) int64 {
@@ -52,20 +45,5 @@ func LimitMemory(ctx context.Context, budget int64) {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
-	}
-}
-
-// releaseIdleMemory returns unused memory to the kernel while the process is idle, until ctx ends. The runtime alone
-// takes over four minutes: it collects every two, and a pooled buffer survives one collection.
-func releaseIdleMemory(ctx context.Context) {
-	var previousAllocatedBytes int64
-	for sched.Sleep(ctx, sched.System, idleInterval) == nil {
-		allocatedBytes := readRuntimeBytes("/gc/heap/allocs")
-		retainedBytes := readRuntimeBytes("/memory/classes/total") - readRuntimeBytes("/memory/classes/heap/released")
-		if allocatedBytes-previousAllocatedBytes < idleAllocationBytes && retainedBytes > idleMemoryBudget {
-			runtime.GC() // The collection in FreeOSMemory then frees the pooled buffers.
-			debug.FreeOSMemory()
-		}
-		previousAllocatedBytes = allocatedBytes
 	}
 }
