@@ -1,8 +1,11 @@
-// Package retry bounds the load that one client's retries and duplicate requests add to a saturated cluster.
+// Package retry is the one policy for repeating requests. Every retry and hedge of a process's client is charged to one
+// Budget, which successes refill, so failed retries add at most about a tenth to its load, whatever their cause and the
+// cluster's size. journal/retry-policy.md has the measurements.
 package retry
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -12,31 +15,51 @@ import (
 // Cost is the number of successful requests that pay for one extra request.
 type Cost int
 
-// The costs of repeating a refused request, and of duplicating a slow get or put.
+// The costs of repeating a failed request, and of duplicating a slow get or put.
 const (
-	RefusalCost Cost = 10
+	RetryCost   Cost = 10
 	HedgeCost   Cost = 20
 	RewriteCost Cost = 50
+	// RefusalCost is the former name of RetryCost.
+	RefusalCost = RetryCost
 )
 
 const (
-	capacity Cost = 200
-	// probeInterval paces the retries of a client whose budget is exhausted.
-	probeInterval = 200 * time.Millisecond
+	capacity Cost = 250
+	// failoverReserve is left to the first failovers of a call, so that calls which keep failing do not delay them.
+	failoverReserve Cost = 50
 )
+
+// probeBackoff paces the retries that an exhausted Budget still allows. A retry that succeeds restarts it.
+var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Second, Factor: 1.25}
 
 // Budget is a token bucket that successes refill. It is safe for concurrent use.
 type Budget struct {
 	scheduler sched.Scheduler
 
-	mutex         sync.Mutex
-	tokens        Cost
+	mutex  sync.Mutex
+	tokens Cost
+	// waiters is sorted by retryCount: the retries of a call that keeps failing are the least likely to succeed.
+	waiters []*waiter
+	// probeCount is the number of probes since a retry last succeeded.
+	probeCount    int
 	nextProbeTime time.Duration
+	// holdoffEnd is the latest time before which a server has asked for no new request.
+	holdoffEnd time.Duration
+}
+
+// waiter is a retry that waits for RetryCost. Only the first one takes tokens, and has a timer for the next probe.
+type waiter struct {
+	retryCount int
+	// reserve is the number of tokens that it must leave.
+	reserve Cost
+	wakeup  sched.Signal
 }
 
 // NewBudget returns a full Budget.
 func NewBudget(scheduler sched.Scheduler) *Budget {
-	return &Budget{scheduler: scheduler, tokens: capacity, nextProbeTime: scheduler.Now()}
+	now := scheduler.Now()
+	return &Budget{scheduler: scheduler, tokens: capacity, nextProbeTime: now, holdoffEnd: now}
 }
 
 // RecordSuccess adds one token.
@@ -47,9 +70,21 @@ func (b *Budget) AddTokens(count Cost) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.tokens = min(b.tokens+count, capacity)
+	if len(b.waiters) > 0 && b.tokens >= RetryCost+b.waiters[0].reserve {
+		b.wakeFirstWaiter()
+	}
 }
 
-// TakeTokens reports whether the budget has paid cost.
+// refundRetry records the success of a retry.
+func (b *Budget) refundRetry() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.tokens = min(max(b.tokens, failoverReserve)+RetryCost, capacity)
+	b.probeCount, b.nextProbeTime = 0, min(b.nextProbeTime, b.scheduler.Now()+probeBackoff.Initial)
+	b.wakeFirstWaiter()
+}
+
+// TakeTokens reports whether the budget has paid cost, which is that of a hedge or a rewrite. It does not wait.
 func (b *Budget) TakeTokens(cost Cost) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -62,20 +97,75 @@ func (b *Budget) TakeTokens(cost Cost) bool {
 
 // WaitForRetry returns once a refused request may be repeated, ctx has ended, or the scheduler has reached deadline.
 func (b *Budget) WaitForRetry(ctx context.Context, deadline time.Duration) {
-	backoff := sched.Backoff{Initial: probeInterval / 2, Limit: 5 * probeInterval}
-	isAllowed := func() bool { return b.TakeTokens(RefusalCost) || b.takeProbe() }
-	if !backoff.Retry(ctx, b.scheduler, max(0, deadline-b.scheduler.Now()), isAllowed) {
-		_ = sched.Sleep(ctx, b.scheduler, deadline-b.scheduler.Now())
+	b.waitForTokens(ctx, 1, failoverReserve, deadline)
+}
+
+// waitForTokens reports whether it has taken RetryCost or a probe before deadline and the end of ctx.
+func (b *Budget) waitForTokens(ctx context.Context, retryCount int, reserve Cost, deadline time.Duration) bool {
+	own := &waiter{retryCount: retryCount, reserve: reserve, wakeup: sched.NewSignal()}
+	b.addWaiter(own)
+	defer b.removeWaiter(own)
+	for now := b.scheduler.Now(); ctx.Err() == nil && now < deadline; now = b.scheduler.Now() {
+		isPaid, wakeupTime := b.payForRetry(own, now, deadline)
+		if isPaid {
+			return true
+		}
+		b.scheduler.Wait(ctx, own.wakeup, wakeupTime-now)
+	}
+	return false
+}
+
+// payForRetry returns, if own is not paid for, the time of its next try.
+func (b *Budget) payForRetry(own *waiter, now, deadline time.Duration) (isPaid bool, wakeupTime time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case b.tokens >= own.reserve+RetryCost*Cost(slices.Index(b.waiters, own)+1):
+		b.tokens -= RetryCost
+	case b.waiters[0] != own:
+		return false, deadline
+	case now < b.nextProbeTime:
+		return false, min(b.nextProbeTime, deadline)
+	default:
+		b.nextProbeTime = now + probeBackoff.DrawDelay(b.scheduler, b.probeCount)
+		b.probeCount++
+	}
+	return true, now
+}
+
+func (b *Budget) addWaiter(added *waiter) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index, _ := slices.BinarySearchFunc(b.waiters, added.retryCount+1,
+		func(other *waiter, retryCount int) int { return other.retryCount - retryCount })
+	b.waiters = slices.Insert(b.waiters, index, added)
+}
+
+func (b *Budget) removeWaiter(removed *waiter) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	index := slices.Index(b.waiters, removed)
+	if b.waiters = slices.Delete(b.waiters, index, index+1); index == 0 {
+		b.wakeFirstWaiter()
 	}
 }
 
-func (b *Budget) takeProbe() bool {
+// wakeFirstWaiter requires the mutex.
+func (b *Budget) wakeFirstWaiter() {
+	if len(b.waiters) > 0 {
+		b.waiters[0].wakeup.Notify()
+	}
+}
+
+func (b *Budget) extendHoldoff(delay time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	now := b.scheduler.Now()
-	if now < b.nextProbeTime {
-		return false
-	}
-	b.nextProbeTime = now + probeInterval
-	return true
+	b.holdoffEnd = max(b.holdoffEnd, b.scheduler.Now()+delay)
+}
+
+// getHoldoff returns the remaining time without new requests, which is not positive if there is none.
+func (b *Budget) getHoldoff() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.holdoffEnd - b.scheduler.Now()
 }

@@ -146,7 +146,7 @@ func (g *testGroup) sendFailingCommits(t *testing.T, expected errcode.Code) (req
 func TestRefusalsAreRetriedWithinTheBudgetUntilTheTimeout(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		group.failures["a"] = errcode.Overloaded
-		require.InDelta(t, 1.75, group.sendFailingCommits(t, errcode.Overloaded), 0.25)
+		require.InDelta(t, 1.25, group.sendFailingCommits(t, errcode.Overloaded), 0.15)
 	})
 }
 

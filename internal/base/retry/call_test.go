@@ -1,0 +1,91 @@
+package retry
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+// runCall repeats send, which takes a millisecond, until it succeeds or timeout has passed.
+func runCall(ctx context.Context, budget *Budget, timeout time.Duration, send func() error) bool {
+	call, deadline := budget.NewCall(), sched.System.Now()+timeout
+	for isAllowed := call.WaitForAdmission(ctx, deadline); isAllowed; {
+		err := send()
+		time.Sleep(time.Millisecond)
+		if err == nil {
+			call.RecordSuccess()
+			return true
+		}
+		isAllowed = call.WaitForRetry(ctx, deadline, err)
+	}
+	return false
+}
+
+func TestOutageCostsFewRetriesAndItsBacklogDrainsQuickly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount, outage = 1000, 20 * time.Second
+		budget, start := NewBudget(sched.System), time.Now()
+		var failureCount, successCount atomic.Int64
+		var group sync.WaitGroup
+		for range callCount {
+			group.Go(func() {
+				runCall(t.Context(), budget, time.Minute, func() error {
+					if time.Since(start) < outage {
+						failureCount.Add(1)
+						return errcode.Unreachable
+					}
+					successCount.Add(1)
+					return nil
+				})
+			})
+		}
+		group.Wait()
+		require.EqualValues(t, callCount, successCount.Load())
+		require.Less(t, failureCount.Load(), int64(callCount+80))
+		require.Less(t, time.Since(start), outage+2*time.Second)
+	})
+}
+
+func TestFirstFailoverPrecedesCallsThatKeepFailing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(sched.System)
+		var group sync.WaitGroup
+		for range 15 {
+			group.Go(func() { runCall(t.Context(), budget, time.Minute, func() error { return errcode.Unreachable }) })
+		}
+		time.Sleep(30 * time.Second)
+		call, start := budget.NewCall(), sched.System.Now()
+		require.True(t, call.WaitForFailover(t.Context(), start+time.Minute))
+		require.Equal(t, start, sched.System.Now())
+		group.Wait()
+	})
+}
+
+func TestRetryDelayOfNewRequestHoldsOffOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget, ctx := NewBudget(sched.System), t.Context()
+		refusal := &errcode.Error{Code: errcode.Overloaded, RetryDelay: time.Second}
+		shed, start := budget.NewCall(), sched.System.Now()
+		require.False(t, shed.WaitForRetry(ctx, start+time.Millisecond, refusal))
+
+		held := budget.NewCall()
+		require.True(t, held.WaitForAdmission(ctx, start+time.Minute))
+		require.True(t, held.IsDemoted())
+		require.GreaterOrEqual(t, sched.System.Now()-start, refusal.RetryDelay)
+
+		// The refusal of a retry delays only that call.
+		require.False(t, held.WaitForRetry(ctx, sched.System.Now()+time.Millisecond, refusal))
+		admitted, now := budget.NewCall(), sched.System.Now()
+		require.True(t, admitted.WaitForAdmission(ctx, now+time.Minute))
+		require.False(t, admitted.IsDemoted())
+		require.Equal(t, now, sched.System.Now())
+	})
+}
