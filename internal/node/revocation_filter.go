@@ -39,6 +39,12 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 	filter := &revocationFilter{source: source, changed: sched.NewSignal()}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+			if proxy, isForwarded := rpc.GetProxy(ctx); isForwarded {
+				if err := filter.checkProxy(proxy); err != nil {
+					// This is no answer for the origin, which must try another proxy.
+					return rpc.Message{}, errcode.Unavailable.Errorf("%s", err.Error())
+				}
+			}
 			if err := filter.checkPeer(rpc.GetPeer(ctx), method); err != nil {
 				return rpc.Message{}, err
 			}
@@ -49,6 +55,10 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 }
 
 func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) error {
+	if peer.IsProxy() {
+		// rpc.Mux has checked the method.
+		return f.checkProxy(peer)
+	}
 	if peer.Role == rpc.RoleServer {
 		return f.checkNode(peer, method)
 	}
@@ -60,6 +70,16 @@ func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) erro
 		return errNotFetched
 	}
 	return list.CheckPeer(peer)
+}
+
+func (f *revocationFilter) checkProxy(proxy rpc.Peer) error {
+	switch {
+	case f.list.Load() == nil:
+		return errNotFetched
+	case containsName(f.identities.Load().GetRemovedProxies(), proxy):
+		return errcode.PermissionDenied.Errorf("proxy %q was removed: create another with `cowstore init proxy`", proxy.Name)
+	}
+	return nil
 }
 
 func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) error {

@@ -14,6 +14,8 @@ const (
 // Ticket is an admitted request. The methods of a nil Ticket do nothing. No method may be called while Resume waits.
 type Ticket struct {
 	queue *Queue
+	// onSuspend is nil unless WithTicket has found one.
+	onSuspend func()
 	// Queue.mutex guards the remaining fields.
 	request Request
 	state   ticketState
@@ -23,7 +25,12 @@ type Ticket struct {
 func (t *Ticket) Release() { t.returnCost(ticketReleased) }
 
 // Suspend returns the ticket's cost while its holder waits for something else, such as a turn, a lock or a change.
-func (t *Ticket) Suspend() { t.returnCost(ticketSuspended) }
+func (t *Ticket) Suspend() {
+	if t != nil && t.onSuspend != nil {
+		t.onSuspend()
+	}
+	t.returnCost(ticketSuspended)
+}
 
 func (t *Ticket) returnCost(next ticketState) {
 	if t == nil {
@@ -57,10 +64,21 @@ func (t *Ticket) Resume(ctx context.Context) error {
 	return t.queue.waitForAdmission(ctx, t)
 }
 
-type ticketKey struct{}
+type (
+	ticketKey          struct{}
+	suspendObserverKey struct{}
+)
+
+// WithSuspendObserver makes a ticket that WithTicket later adds to the context call onSuspend in each Suspend.
+func WithSuspendObserver(ctx context.Context, onSuspend func()) context.Context {
+	return context.WithValue(ctx, suspendObserverKey{}, onSuspend)
+}
 
 // WithTicket returns a context for GetTicket.
 func WithTicket(ctx context.Context, ticket *Ticket) context.Context {
+	if onSuspend, ok := ctx.Value(suspendObserverKey{}).(func()); ok && ticket != nil {
+		ticket.onSuspend = onSuspend
+	}
 	return context.WithValue(ctx, ticketKey{}, ticket)
 }
 

@@ -30,17 +30,20 @@ type Descriptor struct {
 	// Role is RoleUser if users and administrators may call the method, RoleAdmin if only administrators may, and
 	// RoleServer if neither may.
 	Role Role
-	// NodeKinds are the kinds of node that may call the method. With RoleServer, an empty list means all.
+	// NodeKinds are the kinds of node that may call the method. With RoleServer, an empty list means all but
+	// KindProxy.
 	NodeKinds []NodeKind
 	// OneWay methods have no response. A connection's one-way requests are handled in order, and must not block.
 	OneWay bool
+	// IsForwardable lets a proxy call the method on behalf of a peer. Package protocol has the list.
+	IsForwardable bool
 
 	newRequest func() any
 }
 
 // AllowsNode reports whether a node of kind may call the method.
 func (d *Descriptor) AllowsNode(kind NodeKind) bool {
-	return slices.Contains(d.NodeKinds, kind) || d.Role == RoleServer && len(d.NodeKinds) == 0
+	return slices.Contains(d.NodeKinds, kind) || d.Role == RoleServer && len(d.NodeKinds) == 0 && kind != KindProxy
 }
 
 // DecodeRequest decodes the body of a call to the method.

@@ -44,15 +44,7 @@ func HandleWithPayload[Request, Response any](
 	mux *Mux, method Method[Request, Response],
 	handler func(context.Context, *Request, []byte) (*Response, *buffer.Buffer, error),
 ) {
-	if existing, ok := mux.routes[method.ID]; ok {
-		panic(fmt.Sprintf("methods %s and %s both have id=%d", existing.method.Name, method.Name, method.ID))
-	}
-	if mux.routes == nil {
-		mux.routes = map[uint16]route{}
-	}
-	mux.routes[method.ID] = route{method: method.Descriptor, handler: func(
-		ctx context.Context, body, payload []byte,
-	) (Message, error) {
+	mux.HandleEncoded(method.Descriptor, func(ctx context.Context, body, payload []byte) (Message, error) {
 		request, err := method.DecodeRequest(body)
 		if err != nil {
 			return Message{}, err
@@ -67,7 +59,18 @@ func HandleWithPayload[Request, Response any](
 			return Message{}, errcode.Internal.Errorf("send response: %s", err.Error())
 		}
 		return Message{Body: responseBody, Payload: responsePayload}, nil
-	}}
+	})
+}
+
+// HandleEncoded registers a handler that receives the request undecoded.
+func (m *Mux) HandleEncoded(method *Descriptor, handler Handler) {
+	if existing, ok := m.routes[method.ID]; ok {
+		panic(fmt.Sprintf("methods %s and %s both have id=%d", existing.method.Name, method.Name, method.ID))
+	}
+	if m.routes == nil {
+		m.routes = map[uint16]route{}
+	}
+	m.routes[method.ID] = route{method: method, handler: handler}
 }
 
 // Wrap replaces each registered handler with middleware's result for it.
@@ -78,7 +81,8 @@ func (m *Mux) Wrap(middleware func(method *Descriptor, next Handler) Handler) {
 	}
 }
 
-// Dispatch checks the role of ctx's Peer and executes one request. Package node checks a server's kind.
+// Dispatch checks the role of ctx's Peer and the rights of proxies, and executes one request. Package node checks the
+// kind of other servers.
 func (m *Mux) Dispatch(ctx context.Context, methodID uint16, body, payload []byte) (Message, error) {
 	target, ok := m.routes[methodID]
 	if !ok && m.UnknownMethodError != nil {
@@ -91,6 +95,9 @@ func (m *Mux) Dispatch(ctx context.Context, methodID uint16, body, payload []byt
 	if peer := GetPeer(ctx); peer.Role < target.method.Role {
 		return Message{}, errcode.PermissionDenied.Errorf(
 			"%s requires role=%s, and %q has role=%s", target.method.Name, target.method.Role, peer.Name, peer.Role)
+	}
+	if err := checkProxyRights(ctx, target.method); err != nil {
+		return Message{}, err
 	}
 	return target.handler(ctx, body, payload)
 }

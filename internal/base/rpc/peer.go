@@ -48,10 +48,10 @@ const (
 )
 
 // AllKinds lists every NodeKind.
-var AllKinds = []NodeKind{KindCatalog, KindBlockServer, KindRemoved, KindUnlisted}
+var AllKinds = []NodeKind{KindCatalog, KindBlockServer, KindProxy, KindRemoved, KindUnlisted}
 
 // UnremovedKinds is AllKinds without KindRemoved.
-var UnremovedKinds = []NodeKind{KindCatalog, KindBlockServer, KindUnlisted}
+var UnremovedKinds = []NodeKind{KindCatalog, KindBlockServer, KindProxy, KindUnlisted}
 
 // Peer is the identity of a caller. With TLS, Name is its certificate's common name and Role the organizational unit.
 type Peer struct {
@@ -59,9 +59,12 @@ type Peer struct {
 	Role Role
 	// CredentialID is the serial number in the certificate's subject. It is 0 for nodes and the initial administrator.
 	CredentialID uint64
-	// Kind is KindCatalog or KindBlockServer in a node's certificate, unless v0.1.0 issued it.
+	// Kind is KindCatalog, KindBlockServer or KindProxy in a node's certificate, unless v0.1.0 issued it.
 	Kind NodeKind
 }
+
+// IsProxy reports whether the identity is that of a standalone proxy.
+func (p Peer) IsProxy() bool { return p.Role == RoleServer && p.Kind == KindProxy }
 
 // IsRegistered reports whether the identity was issued to a registered user.
 func (p Peer) IsRegistered() bool { return p.CredentialID != 0 }

@@ -16,9 +16,9 @@ var (
 	SetGrant   = rpc.NewMethod[SetGrantRequest, Empty](143, "SetGrant", rpc.RoleAdmin)
 	// RenewCertificate issues a new key and certificate with the caller's own identity.
 	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144,
-		"RenewCertificate", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
+		"RenewCertificate", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer, rpc.KindProxy)
 	ListRevocations = rpc.NewMethod[ListRevocationsRequest, RevocationList](145,
-		"ListRevocations", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved, rpc.KindUnlisted)
+		"ListRevocations", rpc.RoleServer, rpc.KindBlockServer, rpc.KindProxy, rpc.KindRemoved, rpc.KindUnlisted)
 	// AuthorizeUpload returns errcode.PermissionDenied unless the user has a write grant.
 	AuthorizeUpload = rpc.NewMethod[User, Empty](146,
 		"AuthorizeUpload", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)

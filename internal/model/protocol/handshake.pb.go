@@ -35,8 +35,10 @@ type Hello struct {
 	// The client's feature.Program. v0.1.0 neither sends nor reads them.
 	Release        string `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
 	SupportedLevel uint32 `protobuf:"varint,8,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The rpc.NodeKind of the claimed identity. v0.3.0 neither sends nor reads it.
+	Kind          string `protobuf:"bytes,9,opt,name=kind,proto3" json:"kind,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -125,11 +127,18 @@ func (x *Hello) GetSupportedLevel() uint32 {
 	return 0
 }
 
+func (x *Hello) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
 var File_internal_model_protocol_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_handshake_proto_rawDesc = "" +
 	"\n" +
-	"'internal/model/protocol/handshake.proto\x12\bcowstore\"\x84\x02\n" +
+	"'internal/model/protocol/handshake.proto\x12\bcowstore\"\x98\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -139,7 +148,8 @@ const file_internal_model_protocol_handshake_proto_rawDesc = "" +
 	"\rcredential_id\x18\x05 \x01(\x06R\fcredentialId\x12!\n" +
 	"\fis_pipelined\x18\x06 \x01(\bR\visPipelined\x12\x18\n" +
 	"\arelease\x18\a \x01(\tR\arelease\x12'\n" +
-	"\x0fsupported_level\x18\b \x01(\rR\x0esupportedLevelB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0fsupported_level\x18\b \x01(\rR\x0esupportedLevel\x12\x12\n" +
+	"\x04kind\x18\t \x01(\tR\x04kindB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_handshake_proto_rawDescOnce sync.Once

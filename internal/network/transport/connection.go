@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // connection multiplexes a client's calls to one address.
@@ -28,8 +30,8 @@ type connection struct {
 	// clock is shared with the failed connections that this one replaces.
 	clock *transferClock
 
-	mutex         sync.Mutex
-	lastRequestID uint32
+	mutex        sync.Mutex
+	lastSequence uint32
 	// waiters is nil once the connection has failed.
 	waiters map[uint32]chan response
 }
@@ -90,10 +92,14 @@ func (c *connection) call(
 		return rpc.Message{}, c.classifySendError(method, c.stream.sendFrame(ctx, header, body, payload))
 	}
 
+	envelope := rpc.GetEnvelope(ctx)
+	if header.kind = kindRequest; envelope.Origin != nil {
+		header.kind, body = kindForwarded, prependOrigin(*envelope.Origin, feature.GetCaller(ctx), body)
+	}
 	waiter := make(chan response, 1)
-	requestID, err := c.addWaiter(waiter)
+	requestID, err := c.addWaiter(waiter, envelope.Priority)
 	if err == nil {
-		header.kind, header.requestID = kindRequest, requestID
+		header.requestID = requestID
 		err = c.stream.sendFrame(ctx, header, body, payload)
 	}
 	if err == nil {
@@ -128,15 +134,16 @@ func (c *connection) classifySendError(method *rpc.Descriptor, err error) error 
 	return errcode.NoResponse.Errorf("%s got no response from %s: %w", method.Name, c.address, err)
 }
 
-func (c *connection) addWaiter(waiter chan response) (requestID uint32, err error) {
+func (c *connection) addWaiter(waiter chan response, priority flow.Priority) (requestID uint32, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.waiters == nil {
 		return 0, errNotSent
 	}
-	c.lastRequestID++
-	c.waiters[c.lastRequestID] = waiter
-	return c.lastRequestID, nil
+	c.lastSequence = c.lastSequence%maxSequence + 1
+	requestID = encodeRequestID(c.lastSequence, priority)
+	c.waiters[requestID] = waiter
+	return requestID, nil
 }
 
 func (c *connection) takeWaiter(requestID uint32) chan response {

@@ -24,6 +24,8 @@ const (
 	kindResponse
 	// kindError is a response whose body is a protocol.Error.
 	kindError
+	// kindForwarded is a request whose body begins with its origin. v0.3.0 closes the connection at this kind.
+	kindForwarded
 )
 
 const (
@@ -40,6 +42,13 @@ type frameHeader struct {
 	timeout       time.Duration
 	bodyLength    int
 	payloadLength int
+}
+
+func (h frameHeader) getBodyLimit() int {
+	if h.kind == kindForwarded {
+		return rpc.MaxMessageSize + maximumHelloSize
+	}
+	return rpc.MaxMessageSize
 }
 
 // encodeFrameHead returns the header, with its lengths filled in, followed by body.
@@ -73,13 +82,13 @@ func readFrameHeader(reader *bufio.Reader) (frameHeader, error) {
 		bodyLength:    int(binary.LittleEndian.Uint32(encoded[12:])),
 		payloadLength: int(binary.LittleEndian.Uint32(encoded[16:])),
 	}
-	if encoded[0] != frameMagic || header.kind < kindHello || header.kind > kindError {
+	if encoded[0] != frameMagic || header.kind < kindHello || header.kind > kindForwarded {
 		return frameHeader{}, errcode.Corrupt.Errorf("header=%x is not a cowstore frame", encoded)
 	}
-	if header.bodyLength > rpc.MaxMessageSize || header.payloadLength > rpc.MaxPayloadSize {
+	if header.bodyLength > header.getBodyLimit() || header.payloadLength > rpc.MaxPayloadSize {
 		return frameHeader{}, errcode.LimitExceeded.Errorf(
 			"frame has body_length=%d payload_length=%d, the limits are %d and %d",
-			header.bodyLength, header.payloadLength, rpc.MaxMessageSize, rpc.MaxPayloadSize)
+			header.bodyLength, header.payloadLength, header.getBodyLimit(), rpc.MaxPayloadSize)
 	}
 	_, err = reader.Discard(frameHeaderSize)
 	return header, err

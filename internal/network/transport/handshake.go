@@ -39,6 +39,7 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions, mayPipeli
 		Name:            options.Identity.Name,
 		Role:            options.Identity.Role.String(),
 		CredentialId:    options.Identity.CredentialID,
+		Kind:            string(options.Identity.Kind),
 		IsPipelined:     isPipelined,
 		Release:         feature.GetLocalProgram().Release,
 		SupportedLevel:  feature.SupportedLevel.Encode(),
@@ -145,7 +146,7 @@ func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer
 		return auth.DecodePeer(certificates[0])
 	}
 	role, err := rpc.ParseRole(hello.Role)
-	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId}, err
+	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId, Kind: rpc.NodeKind(hello.Kind)}, err
 }
 
 // checkCallerLevel refuses a caller that does not support the node's feature level.

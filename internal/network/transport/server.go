@@ -154,7 +154,7 @@ func (s *Server) receiveRequest(
 	if err != nil {
 		return nil, err
 	}
-	if header.kind != kindRequest && header.kind != kindOneWay {
+	if header.kind != kindRequest && header.kind != kindForwarded && header.kind != kindOneWay {
 		return nil, errcode.Corrupt.Errorf("frame has kind=%d, expected a request", header.kind)
 	}
 	if header.kind == kindOneWay && header.method == cancelMethodID && header.bodyLength+header.payloadLength == 0 {
@@ -253,11 +253,15 @@ func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.M
 	if request.Payload != nil {
 		payload = request.Payload.Bytes
 	}
+	ctx, body, err := openEnvelope(ctx, header, request.Body)
+	if err != nil {
+		return rpc.Message{}, err
+	}
 	// The level may have risen since the handshake.
 	if err := s.checkCallerLevel(ctx); err != nil {
 		return rpc.Message{}, err
 	}
-	return s.mux.Dispatch(ctx, header.method, request.Body, payload)
+	return s.mux.Dispatch(ctx, header.method, body, payload)
 }
 
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {

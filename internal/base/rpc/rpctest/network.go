@@ -37,7 +37,8 @@ func (c caller) Call(
 	if !ok || ctx.Err() != nil {
 		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s", method.Name, address)
 	}
-	response, err := mux.(*rpc.Mux).Dispatch(rpc.WithPeer(ctx, c.peer), method.ID, body, bytes.Join(payload, nil))
+	ctx = rpc.GetEnvelope(ctx).Open(rpc.WithPeer(ctx, c.peer))
+	response, err := mux.(*rpc.Mux).Dispatch(ctx, method.ID, body, bytes.Join(payload, nil))
 	switch {
 	case method.OneWay:
 		return rpc.Message{}, nil
