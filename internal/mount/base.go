@@ -52,6 +52,11 @@ type baseFinder struct {
 // findBase opens the file that is most similar to the sample, or returns nil. Errors only cost uploads, so it ignores
 // them.
 func (f *baseFinder) findBase() *cowstore.Reader {
+	release, err := f.pins.reservePins(maxComparedCandidates)
+	if err != nil {
+		return nil
+	}
+	defer release()
 	parent, name := f.inodes.getLocation(f.draft.inode)
 	isReplacement := f.draft.changes.baseSize > 0 && f.draft.inode.reader != nil
 	var candidates []*candidate

@@ -236,6 +236,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	if len(n.handles) == 0 {
 		n.dropDraft()
 		n.setReader(nil)
+		p.pins.setInodePins(n, 0)
 		n.hasAbandonedRequest.Store(false)
 		n.usesWriteAheadLog.Store(false)
 		p.failedDatabaseFiles.Delete(n)

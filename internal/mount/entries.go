@@ -76,7 +76,7 @@ func (h *entryHandler) createEntry(
 			create(transaction, h.inodes.getChildPath(parent, name)))
 	})
 	if err = replaceError(err, cowstore.ErrLocked, syscall.EEXIST); err != nil {
-		return h.convertError(replaceError(err, cowstore.ErrConflict, syscall.EEXIST))
+		return h.convertNameError(replaceError(err, cowstore.ErrConflict, syscall.EEXIST))
 	}
 	child, err := h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) { return entry, nil })
 	if err == nil {
@@ -90,12 +90,12 @@ func (h *entryHandler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name str
 	if err := h.checkDatabaseLog(h.inodes.getInode(header.NodeId), name); err != nil {
 		return h.convertError(err)
 	}
-	return h.convertError(h.removeEntry(header, name, false))
+	return h.convertNameError(h.removeEntry(header, name, false))
 }
 
 // Rmdir implements fuse.RawFileSystem.
 func (h *entryHandler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return h.convertError(h.removeEntry(header, name, true))
+	return h.convertNameError(h.removeEntry(header, name, true))
 }
 
 func (h *entryHandler) removeEntry(header *fuse.InHeader, name string, isDirectory bool) error {

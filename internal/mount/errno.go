@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 
@@ -10,6 +11,8 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
+
+var errPathLimit = errors.New("a name or a path is too long")
 
 // errnos maps the library's errors. Any other is EIO.
 var errnos = []struct {
@@ -26,7 +29,8 @@ var errnos = []struct {
 	{cowstore.ErrStale, syscall.ESTALE, true},
 	{cowstore.ErrNoSpace, syscall.ENOSPC, true},
 	{cowstore.ErrQuotaExceeded, syscall.EDQUOT, true},
-	{cowstore.ErrLimitExceeded, syscall.ENAMETOOLONG, true},
+	{errOpenLimit, syscall.ENFILE, true},
+	{errPathLimit, syscall.ENAMETOOLONG, true},
 	{os.ErrNotExist, syscall.ENOENT, false},
 	{os.ErrPermission, syscall.EACCES, true},
 	{os.ErrInvalid, syscall.EINVAL, true},
@@ -51,6 +55,19 @@ func (v *volume) convertError(err error) fuse.Status {
 		v.logger.Error("operation failed", "errno", errno, "error", err)
 	}
 	return fuse.Status(errno)
+}
+
+// convertNameError is convertError for a request that resolves or changes a name, whose limits are those on paths.
+func (v *volume) convertNameError(err error) fuse.Status {
+	return v.convertError(wrapError(err, cowstore.ErrLimitExceeded, errPathLimit))
+}
+
+// wrapError adds addedClass to err if that is of class.
+func wrapError(err, class, addedClass error) error {
+	if errors.Is(err, class) {
+		return fmt.Errorf("%w: %w", addedClass, err)
+	}
+	return err
 }
 
 // replaceError returns errno if err is of class, and otherwise err.

@@ -34,7 +34,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
-		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxPinnedVersionCount),
+		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxTemporaryPinCount),
 	}
 	v.snapshots, _ = lru.New[uint64, *directorySnapshot](maxSnapshotCount) // It fails only for a size of 0.
 	v.inodes = newInodeTable(root, &v.locks)

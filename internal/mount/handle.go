@@ -80,6 +80,7 @@ func (c *contribution) allocateMaps() {
 func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
 	handle := &fileHandle{inode: n, isWriter: isWriter, sharesWrites: n.hasWriters()}
 	n.handles, n.provenance.openedAt = append(n.handles, handle), time.Now()
+	v.pins.setInodePins(n, max(n.reservedPinCount, getPinCount(isWriter)))
 	v.inodes.addReference(n)
 	v.inodes.recordOpen(n)
 	return handle

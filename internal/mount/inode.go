@@ -76,6 +76,8 @@ type kernelInode struct {
 	commitCount uint64
 	provenance  provenance
 	handles     []*fileHandle
+	// reservedPinCount is the inode's share of the volume's pins.
+	reservedPinCount int64
 	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
 	reader  *cowstore.Reader
 	extents []cowstore.Range

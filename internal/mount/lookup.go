@@ -30,7 +30,7 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	if child == nil {
 		var err error
 		if child, err = h.resolver.lookUpChild(parent, name); err != nil {
-			return h.convertError(err)
+			return h.convertNameError(err)
 		}
 	}
 	h.opens.getLastLookup(header).Store(child.id)

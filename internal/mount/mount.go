@@ -110,6 +110,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,
 		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		// A handler that has panicked may have left a draft half changed. The next mount recovers the spools.
+		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// Replies come from memory, so a pipe would only add a copy.
 		DisableSplice: true,
 		// The kernel caches no name, so it would discard the attributes of a listing.

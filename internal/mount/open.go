@@ -95,6 +95,11 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	if err := h.checkDatabaseLog(parent, name); err != nil {
 		return nil, err
 	}
+	release, err := h.pins.reservePins(writerPinCount)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
@@ -117,7 +122,8 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	}
 	if err != nil {
 		created.releaseName()
-		return nil, err
+		// The lookup has checked the path, so the limit is that on locks or on leases.
+		return nil, wrapError(err, cowstore.ErrLimitExceeded, errOpenLimit)
 	}
 	parent.touchDirectory()
 	created.mutex.Lock()
@@ -176,6 +182,11 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 }
 
 func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*fileHandle, error) {
+	release, err := h.pins.reservePins(getPinCount(isWriter))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	requested := h.inodes.getInode(header.NodeId)
 	if pending := h.retries.takeRetry(header.Pid, nil); pending != nil && pending.isAbandoned {
 		h.cancelRetry(pending)
@@ -194,7 +205,7 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 		h.expectRetry(header, &retry{staleInode: requested, handle: handle})
 		return nil, syscall.ESTALE
 	}
-	return handle, err
+	return handle, wrapError(err, cowstore.ErrLimitExceeded, errOpenLimit)
 }
 
 // openCurrentInode opens the current version of the file that has the name of requested.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path"
+	"strings"
 	"syscall"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // operand is the source or the target of a rename.
@@ -53,7 +55,7 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	if in.Flags == unix.RENAME_EXCHANGE {
 		h.completeDraft(h.inodes.getChild(target.parent, newName), int(in.Pid))
 	}
-	return h.convertError(h.retryWhileOutdated(func(isRetry bool) error {
+	return h.convertNameError(h.retryWhileOutdated(func(isRetry bool) error {
 		return h.tryRename(source, target, in, isRetry)
 	}))
 }
@@ -79,7 +81,33 @@ func (h *renameHandler) tryRename(source, target operand, in *fuse.RenameIn, isR
 		}
 		return errOutdatedOperand
 	}
+	err = h.checkNewFilePaths(source, target)
+	if in.Flags&unix.RENAME_EXCHANGE != 0 {
+		err = cmp.Or(err, h.checkNewFilePaths(target, source))
+	}
+	if err != nil {
+		return err
+	}
 	return h.renameEntry(source, target, in)
+}
+
+// checkNewFilePaths applies the limits on paths to the uncommitted files below source, which the catalog does not know.
+func (h *renameHandler) checkNewFilePaths(source, target operand) error {
+	if !source.inode.isDirectory() {
+		return nil
+	}
+	oldPrefix, newPath := h.inodes.getPath(source.inode)+"/", path.Join(h.inodes.getPath(target.parent), target.name)
+	for _, handle := range h.files.listHandles() {
+		if !handle.isWriter || handle.inode.identity.Load() != 0 {
+			continue
+		}
+		if relativePath, isBelow := strings.CutPrefix(h.inodes.getPath(handle.inode), oldPrefix); isBelow {
+			if _, err := limits.SplitPath(path.Join(newPath, relativePath)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // resolveOperand sets the operand's path, and its inode with a reference. Unless isRetry, it trusts the kernel's lookup

@@ -8,7 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
-var errRequestAbandoned = errors.New("a call that changed the file timed out, was interrupted or failed internally")
+var errRequestAbandoned = errors.New("a call that changed the file timed out or was interrupted")
 
 // supervisor bounds the duration of the requests that can wait for the cluster (supervisor_requests.go), and keeps one
 // that did not complete from publishing a file.
@@ -80,7 +80,7 @@ func (s *supervisor) serveFile(
 	header *fuse.InHeader, handleID uint64, kind fileRequestKind, handle func() fuse.Status,
 ) fuse.Status {
 	file := s.volume.files.getHandle(handleID)
-	n, start, hasCompleted := file.inode, time.Now(), false
+	n, start := file.inode, time.Now()
 	abandonDraft := func() {
 		switch {
 		case !file.isWriter || n.usesWriteAheadLog.Load():
@@ -94,12 +94,6 @@ func (s *supervisor) serveFile(
 		abandonDraft()
 		return fuse.EIO
 	}
-	defer func() {
-		if !hasCompleted {
-			// The handler has panicked, which go-fuse logs and answers with EIO.
-			abandonDraft()
-		}
-	}()
 	status, isLate := s.watchdog.runHandler(header, s.fileTimeout, handle, func(cause syscall.Errno) syscall.Errno {
 		switch {
 		case cause == syscall.ETIMEDOUT:
@@ -115,7 +109,7 @@ func (s *supervisor) serveFile(
 		abandonDraft()
 		return syscall.EIO
 	})
-	if hasCompleted = true; !isLate && status == fuse.EIO && isTimeout(start, s.fileTimeout) {
+	if !isLate && status == fuse.EIO && isTimeout(start, s.fileTimeout) {
 		n.recordTimeout(kind)
 		abandonDraft()
 	}

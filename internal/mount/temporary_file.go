@@ -14,8 +14,8 @@ import (
 // If two machines save through one temporary name, the second can overwrite the file before the first one's rename.
 // The first one's work then goes to a conflict name, and its rename fails.
 
-// maxPinnedVersionCount leaves most of the lease's pins to open files. Further versions depend on the retention.
-const maxPinnedVersionCount = 256
+// maxTemporaryPinCount leaves most of the lease's pins to open files. Further versions depend on the retention.
+const maxTemporaryPinCount = 256
 
 var errTemporaryReplaced = fmt.Errorf("another machine has replaced the temporary file: %w", cowstore.ErrConflict)
 

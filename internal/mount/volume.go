@@ -42,6 +42,7 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
+	pins        pinReservations
 	probes      handleProbes
 	retries     retryTable
 	watchdog    watchdog
