@@ -257,14 +257,8 @@ func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool 
 
 // isPrefixOf reports whether newer is known to begin with the content of older.
 func isPrefixOf(older, newer *cowstore.Reader) bool {
-	isPrefix, _ := comparePrefix(older, newer)
-	return isPrefix
-}
-
-// comparePrefix is isPrefixOf that also returns the error of a read.
-func comparePrefix(older, newer *cowstore.Reader) (bool, error) {
 	if newer.Size() < older.Size() {
-		return false, nil
+		return false
 	}
 	differences, err := older.Diff(newer)
 	for _, different := range clipRanges(differences, 0, older.Size()) {
@@ -273,9 +267,9 @@ func comparePrefix(older, newer *cowstore.Reader) (bool, error) {
 			expected, olderError := readPadded(older, offset, length)
 			actual, newerError := readPadded(newer, offset, length)
 			if olderError != nil || newerError != nil || !bytes.Equal(expected, actual) {
-				return false, cmp.Or(olderError, newerError)
+				return false
 			}
 		}
 	}
-	return err == nil, err
+	return err == nil
 }

@@ -188,7 +188,7 @@ func (h *attributeHandler) changeAttribute(
 // lookup. A change of attributes is then ordered before the removal. It requires n's mutex.
 func (h *attributeHandler) isConcurrentRemoval(n *kernelInode, err error) bool {
 	return (errors.Is(err, cowstore.ErrConflict) || errors.Is(err, cowstore.ErrStale)) && !n.isDirectory() &&
-		time.Since(n.refreshedAt) < attributeTimeout && h.inodes.supportsInodePaths()
+		time.Since(n.refreshedAt) < attributeTimeout
 }
 
 // commitAttribute applies change to any version of n's file, but not to a file that has replaced it. Only n's own
@@ -204,19 +204,9 @@ func (h *attributeHandler) commitAttribute(
 		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 			return transaction.SetAttributes(filePath, options...)
 		})
-		if currentPath := h.findUnchangedFile(n, filePath, err); currentPath != filePath {
-			filePath = currentPath
-			continue
-		}
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
 		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() {
 			return entry, err
-		}
-		if !h.inodes.supportsInodePaths() && n.reader != nil {
-			wasReplaced, lookupError := h.wasReplacedAtLevel1(n)
-			if wasReplaced || lookupError != nil || !h.isExtendedBy(n.reader, *conflict.Current) {
-				return entry, cmp.Or(lookupError, err)
-			}
 		}
 		version = conflict.Current.Version
 	}

@@ -74,9 +74,6 @@ func (h *directoryHandler) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse
 func (h *directoryHandler) listDirectory(directory *kernelInode) ([]directoryEntry, error) {
 	h.pathLock.RLock()
 	defer h.pathLock.RUnlock()
-	if err := h.checkDirectoryPath(directory); err != nil {
-		return nil, err
-	}
 	parent, _ := h.inodes.getLocation(directory)
 	entries := []directoryEntry{{".", directory.getInfo()}, {"..", cmp.Or(parent, directory).getInfo()}}
 	// New files are collected first, so that one which is committed meanwhile is not missed.
@@ -84,7 +81,7 @@ func (h *directoryHandler) listDirectory(directory *kernelInode) ([]directoryEnt
 	list := h.client.ReadDir
 	if directory.kind == kindHistory {
 		list = h.client.History
-	} else if directory.kind == kindVersionIndex && h.inodes.supportsInodePaths() {
+	} else if directory.kind == kindVersionIndex {
 		list = h.client.ReadDirWithDeleted
 	}
 	var committed []cowstore.FileInfo

@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
@@ -36,9 +35,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxTemporaryPinCount),
 	}
-	v.snapshots, _ = lru.New[uint64, *directorySnapshot](maxSnapshotCount) // It fails only for a size of 0.
 	v.inodes = newInodeTable(root, &v.locks)
-	v.inodes.supportsInodePaths = newInodePathCheck(ctx, client, v.inodes)
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),
 		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),

@@ -1,11 +1,8 @@
 package mount
 
 import (
-	"context"
 	"path"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -22,18 +19,6 @@ func (t *inodeTable) getPath(n *kernelInode) string {
 // getCatalogPath is getPath for requests. It starts at the nearest directory's inode, so it does not depend on the
 // names of the ancestors.
 func (t *inodeTable) getCatalogPath(n *kernelInode) string {
-	if !t.supportsInodePaths() {
-		return t.getPath(n)
-	}
-	return cowstore.JoinInodePath(t.splitPath(n, true))
-}
-
-// getDirectoryPath is getCatalogPath that follows a moved directory below feature level 2 as well. Only lookups accept
-// it then, and replicas of v0.1.0 refuse it.
-func (t *inodeTable) getDirectoryPath(n *kernelInode) string {
-	if n.id == fuse.FUSE_ROOT_ID {
-		return t.getCatalogPath(n)
-	}
 	return cowstore.JoinInodePath(t.splitPath(n, true))
 }
 
@@ -43,7 +28,7 @@ func (t *inodeTable) getChildPath(parent *kernelInode, name string) string {
 
 // getFilePath is getCatalogPath that also follows a file which another machine has renamed. It requires n's mutex.
 func (t *inodeTable) getFilePath(n *kernelInode) string {
-	if n.info.Inode == 0 || n.isDirectory() || !t.supportsInodePaths() {
+	if n.info.Inode == 0 || n.isDirectory() {
 		return t.getCatalogPath(n)
 	}
 	return cowstore.JoinInodePath(n.info.Inode, "")
@@ -80,32 +65,4 @@ func (t *inodeTable) splitPath(n *kernelInode, isRelative bool) (directory uint6
 	}
 	slices.Reverse(names)
 	return directory, path.Join(names...)
-}
-
-// newInodePathCheck returns a function that reports whether the cluster is known to accept inode paths. Until then, the
-// root of inodes is whichever directory has its path. It stays the one that has the path at the transition.
-func newInodePathCheck(ctx context.Context, client *cowstore.Client, inodes *inodeTable) func() bool {
-	var isConfirmed atomic.Bool
-	var transition sync.Once
-	return func() bool {
-		if isConfirmed.Load() {
-			return true
-		}
-		// Absolute paths work at every feature level, so they are used after an error too.
-		if isSupported, _ := client.SupportsInodePaths(ctx); !isSupported {
-			return false
-		}
-		root := inodes.getRoot()
-		entry, err := client.Stat(ctx, inodes.getPath(root))
-		if isTransient(err) {
-			return false
-		}
-		transition.Do(func() {
-			if entry.Type == cowstore.TypeDirectory {
-				inodes.registerIdentity(root, entry.Identity)
-			}
-			isConfirmed.Store(true)
-		})
-		return true
-	}
 }

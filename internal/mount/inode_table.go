@@ -35,11 +35,9 @@ type inodeTable struct {
 	// records is indexed by identity.
 	records *simplelru.LRU[uint64, fileRecord]
 	// stranded holds the inodes of markStranded by st_ino.
-	stranded map[uint64]*kernelInode
-	// supportsInodePaths may make a round trip, so the mutex is not held during a call.
-	supportsInodePaths func() bool
-	recordDeparture    func(directory, newParent *kernelInode)
-	locks              *lockTable
+	stranded        map[uint64]*kernelInode
+	recordDeparture func(directory, newParent *kernelInode)
+	locks           *lockTable
 }
 
 func newInodeTable(rootInfo cowstore.FileInfo, locks *lockTable) *inodeTable {

@@ -66,7 +66,7 @@ func (p *publisher) pollWriters(ctx context.Context) {
 func (p *publisher) followMovedWriters(ctx context.Context) {
 	for _, handle := range p.files.listHandles() {
 		n := handle.inode
-		if !handle.isWriter || n.identity.Load() == 0 || !p.inodes.supportsInodePaths() {
+		if !handle.isWriter || n.identity.Load() == 0 {
 			continue
 		}
 		inode := n.getInfo().Inode
@@ -109,7 +109,7 @@ func (v *volume) propagateUnlink(n *kernelInode) {
 	}
 	for _, other := range v.inodes.listFileInodes(n.identity.Load()) {
 		unlock := lockInodes(n, other)
-		// Below feature level 2, the file that replaces n takes its identity, with a newer version.
+		// A newer version is that of a file which another machine has put at n's name since.
 		if n.isUnlinked && other.diversion == nil && other.kind == kindEntry && other.info.Version <= n.info.Version {
 			v.inodes.markUnlinked(other)
 		}

@@ -16,7 +16,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
@@ -208,14 +207,10 @@ func (h *lockHandler) serveRequest(
 	switch err = serve(ctx, holder); {
 	case errors.Is(err, cowstore.ErrLocked):
 		return fuse.EAGAIN
-	case !errors.Is(err, errcode.UnsupportedVersion) && !errors.Is(err, cowstore.ErrLimitExceeded):
+	case !errors.Is(err, cowstore.ErrLimitExceeded):
 		return h.convertError(err)
 	}
 	h.logger.Error("lock refused", "path", h.inodes.getPath(handle.inode), "error", err)
-	if kind == cowstore.LockKindFlock && errors.Is(err, errcode.UnsupportedVersion) {
-		// HDF5 continues without its lock after this error, and after no other.
-		return fuse.ENOSYS
-	}
 	return fuse.Status(syscall.ENOLCK)
 }
 

@@ -23,9 +23,6 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	h.pathLock.RLock()
 	defer h.pathLock.RUnlock()
 	parent := h.inodes.getInode(header.NodeId)
-	if err := h.checkDirectoryPath(parent); err != nil {
-		return h.convertError(err)
-	}
 	child := h.opens.acquireReservedInode(header.Pid, parent, name)
 	if child == nil {
 		var err error
@@ -61,14 +58,6 @@ func (r *resolver) statChild(parent *kernelInode, name string) (cowstore.FileInf
 		return r.statVersionEntry(parent, name)
 	}
 	return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
-}
-
-// checkDirectoryPath returns ESTALE if requests address directory by an absolute path that it no longer has.
-func (v *volume) checkDirectoryPath(directory *kernelInode) error {
-	if directory.id == fuse.FUSE_ROOT_ID || v.inodes.supportsInodePaths() {
-		return nil
-	}
-	return v.refreshDirectory(v.ctx, directory)
 }
 
 // refreshDirectory reads the attributes of a directory that may get no LOOKUP: the root, a working directory or an open

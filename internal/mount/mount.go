@@ -47,11 +47,12 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if options.RecoveryDirectory, err = resolveRecoveryDirectory(options); err != nil {
 		return fmt.Errorf("--recovery-directory must be a writable directory on a local disk: %s", err.Error())
 	}
+	if err := openLease(ctx, client); err != nil {
+		return err
+	}
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	fs := newFileSystem(requestCtx, client, root, options)
-	// From its first call on, the mount follows renames of the root.
-	fs.inodes.supportsInodePaths()
 	recovered := fs.publisher.spools.startRecovery(requestCtx, client, options.Logger)
 	unmounted, err := startServer(fs, options)
 	if err == nil {
@@ -67,6 +68,15 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	defer time.AfterFunc(options.Timeout, cancelRequests).Stop()
 	err = errors.Join(err, fs.publisher.shutDown())
 	<-recovered
+	return err
+}
+
+// openLease reports a refusal of the lease at the start, when it is not yet the error of a system call.
+func openLease(ctx context.Context, client *cowstore.Client) error {
+	transaction, err := client.Begin(ctx)
+	if err == nil {
+		transaction.Abort()
+	}
 	return err
 }
 

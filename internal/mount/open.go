@@ -106,13 +106,6 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	// The search of /proc overlaps the round trip.
 	var claim errgroup.Group
 	claim.Go(func() error { return h.claimName(created, parent, name, getNameLockMode(in.Flags&syscall.O_EXCL != 0)) })
-	var snapshot *directorySnapshot
-	if !h.inodes.supportsInodePaths() {
-		claim.Go(func() (err error) {
-			snapshot, err = h.takeSnapshot(parent, name)
-			return err
-		})
-	}
 	opener, err := identifyOpener(int(in.Pid), in.Flags)
 	if err = cmp.Or(err, claim.Wait()); err == nil {
 		err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess)
@@ -132,9 +125,6 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		// A concurrent lookup has found another machine's file. The kernel repeats the open.
 		created.dropDraft()
 		return nil, syscall.ESTALE
-	}
-	if snapshot != nil {
-		h.snapshots.Add(created.id, snapshot)
 	}
 	handle := h.attachHandle(created, true)
 	if handle.opener, handle.isDirty = opener, in.Flags&syscall.O_APPEND == 0; !handle.isDirty {

@@ -19,10 +19,10 @@ type provenance struct {
 	openedAt    time.Time
 	// startVersion is the cluster's latest version when this mount created the file, until the file is renamed.
 	startVersion cowstore.Version
-	// startTime is the catalog's time at the creation, or zero. firstInodeID is the ID of the inode that was created.
+	// startTime is the catalog's time at the creation. firstInodeID is the ID of the inode that was created.
 	startTime    time.Time
 	firstInodeID uint64
-	// startRevision is the index in the catalog's log at the creation, or 0.
+	// startRevision is the index in the catalog's log at the creation.
 	startRevision uint64
 	// This mount's last changes of attributes took ChangedTime from priorChangedTime to attributesChangedTime.
 	priorChangedTime, attributesChangedTime time.Time

@@ -233,41 +233,7 @@ func (p *publisher) openSameFile(
 			return nil, errors.Join(err, newest.Close())
 		}
 	}
-	if err := p.checkNotReplaced(n, newest, conflict); err != nil {
-		return nil, errors.Join(err, newest.Close())
-	}
 	return newest, nil
-}
-
-// checkNotReplaced returns conflict if newest may be another file than that of n's writers, although it has their
-// identity, or else a transient error or nil. Below feature level 2, a file that is renamed over another takes its
-// identity, so only the results of appends and truncations count as the same file. It requires n's mutex.
-func (v *volume) checkNotReplaced(n *kernelInode, newest *cowstore.Reader, conflict error) error {
-	if n.reader == nil || n.diversion != nil || v.inodes.supportsInodePaths() {
-		return nil
-	}
-	if wasReplaced, err := v.wasReplacedAtLevel1(n); wasReplaced || err != nil {
-		return cmp.Or(err, conflict)
-	}
-	shorter, longer := n.reader, newest
-	if shorter.Size() > longer.Size() {
-		shorter, longer = longer, shorter
-	}
-	if isPrefix, err := comparePrefix(shorter, longer); isPrefix || isTransient(err) {
-		return err
-	}
-	for entry, err := range v.client.History(v.ctx, newest.Info().Path) {
-		if isTransient(err) {
-			return err
-		}
-		if err != nil || entry.Version <= n.info.Version {
-			break
-		}
-		if entry.Size == 0 {
-			return nil
-		}
-	}
-	return conflict
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
@@ -316,7 +282,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 		hasReleased := p.locks.watchReleases()
 		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {
 			n.draft.requiredLocks = append(n.draft.requiredLocks, p.listJournalLocks(n)...)
-			if reader, err = p.commitAtCurrentPath(n, filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
+			if reader, err = n.draft.commit(filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
 				continue
 			}
 		}

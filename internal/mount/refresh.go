@@ -45,9 +45,8 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 		n.deferTruncation()
 	}
 	newestPath := cowstore.JoinInodePath(newest.Inode, "")
-	if n.kind == kindEntry && (!p.inodes.supportsInodePaths() || newest.Version == 0 && !n.isUnlinked) {
-		// Below feature level 2, the client has granted the lock without a lookup. Otherwise, the request may have had
-		// another holder's outdated inode number.
+	if n.kind == kindEntry && newest.Version == 0 && !n.isUnlinked {
+		// The request may have had another holder's outdated inode number.
 		newestPath = p.inodes.getFilePath(n)
 		entry, err := p.client.Stat(p.ctx, newestPath)
 		if entry.Identity == n.identity.Load() {
@@ -125,10 +124,6 @@ func (p *publisher) advanceInode(n *kernelInode, filePath string, locker *lockHo
 	case !p.locks.guardsEdits(n, func(h *lockHolder) bool { return h == locker || h.hasPartialLock() }):
 		if hasMoved, err := hasOnlyMoved(n.reader, newest); !hasMoved {
 			return errors.Join(cmp.Or(err, errUnlockedWriter), newest.Close())
-		}
-	case n.draft != nil:
-		if err := p.checkNotReplaced(n, newest, cowstore.ErrConflict); err != nil {
-			return errors.Join(err, newest.Close())
 		}
 	}
 	return p.rebaseInode(n, newest)

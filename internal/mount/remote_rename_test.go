@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -28,19 +27,5 @@ func TestCommitFollowsARenameThatNoPollHasFound(t *testing.T) {
 		require.Equal(t, fuse.OK, status)
 		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{InHeader: header, Fh: handleID}))
 		client.RequireContent("/target", []byte("12"))
-	})
-}
-
-func TestOutageIsNoReplacementAtLevel1(t *testing.T) {
-	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
-		fs.inodes.supportsInodePaths = func() bool { return false }
-		client.PutFile("/file", []byte("12"))
-		n, newest := fs.files.getHandle(handleID).inode, client.MustOpen("/file")
-		defer newest.Close()
-		client.Link.SetInterceptor(protocol.Lookup.Descriptor, clienttest.RefuseRequest)
-		err := fs.checkNotReplaced(n, newest, cowstore.ErrConflict)
-		client.Link.SetInterceptor(protocol.Lookup.Descriptor, nil)
-		require.True(t, isTransient(err), "error: %v", err)
-		require.NoError(t, fs.checkNotReplaced(n, newest, cowstore.ErrConflict))
 	})
 }

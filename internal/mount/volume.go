@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
@@ -33,8 +32,6 @@ type volume struct {
 	segmentBudget *semaphore.Weighted
 	// pinBudget counts the readers of the temporaryPins.
 	pinBudget *semaphore.Weighted
-	// snapshots is indexed by provenance.firstInodeID.
-	snapshots *lru.Cache[uint64, *directorySnapshot]
 
 	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
 	pathLock    pathLock

@@ -102,7 +102,6 @@ func TestAppendsThroughTwoDescriptorsKeepTheirOrder(t *testing.T) {
 }
 
 func TestAppendsOutliveTheirFreedBase(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "epoch_interval=100ms", "lease_ttl=5s"))
 	const baseSize = 50*blockSize + 1
 	var appenders []*os.File

@@ -15,7 +15,6 @@ import (
 )
 
 func TestLockFollowsRestoredVersion(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "retention=1h"))
 	m.putContent("file", "kept")
 	backupPath := filepath.Join(t.TempDir(), "backup")
@@ -47,7 +46,6 @@ func TestLockFollowsRestoredVersion(t *testing.T) {
 
 // A new leader delays exclusive locks until a dead mount's shared ones have lapsed.
 func TestTimedOutLockRequestTakesNoLock(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "epoch_interval=1500ms", "lease_ttl=5m", "grace_period=10m", "cycle_interval=10m"),
 		"--timeout=3s")
 	m.putContent("file", "")

@@ -15,7 +15,7 @@ func TestCopyOfAFileWithALostBlockFails(t *testing.T) {
 	// With more servers, rebalancing can make a fourth copy.
 	options := clustertest.NewOptions()
 	options.BlockServerCount = 3
-	m := startMount(t, clustertest.StartAtLevel(t, options, getFeatureLevel()))
+	m := startMount(t, clustertest.Start(t, options))
 	m.putContent("intact", string(clustertest.GenerateContent(300*blockSize)))
 	for _, blockCount := range []int{3, 300} {
 		name, content := fmt.Sprint("damaged", blockCount), clustertest.GenerateContent(blockCount*blockSize)

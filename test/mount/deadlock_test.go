@@ -37,7 +37,6 @@ except OSError as error:
 ' `
 
 func TestLockCycles(t *testing.T) {
-	requireLevel2(t)
 	clustertest.RequirePrograms(t, "python3")
 	m := startMount(t, startCluster(t, "lease_ttl=5m"))
 	peer := m.startPeer().directory

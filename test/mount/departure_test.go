@@ -12,7 +12,6 @@ import (
 // A rename resolves the ".." of its source first. The lookup of its target's directory then applies the move, as
 // another process or the poll can at any time.
 func TestChangeThatAMoveOvertakesAppliesToTheNewParent(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t))
 	m.putContent("old/moved/frame", "")
 	m.putContent("old/label", "old")

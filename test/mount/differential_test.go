@@ -19,7 +19,6 @@ var (
 // TestDifferential runs seeded programs of several processes on two mounts and in a local directory. The only
 // differences that it allows are in differential/model.py.
 func TestDifferential(t *testing.T) {
-	requireLevel2(t)
 	clustertest.RequirePrograms(t, "python3")
 	sourceDirectory, err := filepath.Abs("differential")
 	require.NoError(t, err)

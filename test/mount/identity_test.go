@@ -43,7 +43,6 @@ func (m *mount) statName(name string) (attributes unix.Stat_t) {
 }
 
 func testDirectoryIdentity(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("current/frame", "old")
 	m.putContent("next/frame", "new")
 	directory := int(m.openFile("current", os.O_RDONLY).Fd())
@@ -59,7 +58,6 @@ func testDirectoryIdentity(t *testing.T, m *mount) {
 }
 
 func testOpenFileIdentity(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("take/existing", "old")
 	created, existing := m.beginSave("take/created", "first"), m.beginSave("take/existing", "second")
 	m.renameEntries("take", "final", "final/existing", "moved")
@@ -70,7 +68,6 @@ func testOpenFileIdentity(t *testing.T, m *mount) {
 }
 
 func testInodeNumbers(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.writeFile("log", "first")
 	m.openFile("log", os.O_RDWR)
 	number := m.statName("log").Ino
@@ -82,7 +79,6 @@ func testInodeNumbers(t *testing.T, m *mount) {
 }
 
 func testTimes(t *testing.T, m *mount) {
-	requireLevel2(t)
 	peer := m.startPeer()
 	m.putContent("shot/file", "old")
 	directory, file := m.statName("shot"), m.statName("shot/file")
@@ -131,7 +127,6 @@ func testListingAfterSwap(t *testing.T, m *mount) {
 }
 
 func testVanishedFile(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("removed", "old")
 	m.putContent("replaced", "old")
 	removed, replaced := m.beginSave("removed", "work"), m.openFile("replaced", os.O_WRONLY|os.O_APPEND)

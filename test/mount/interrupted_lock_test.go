@@ -16,7 +16,6 @@ import (
 
 // The kernel repeats a lock request after EINTR, and the repetition would find nothing to commit.
 func TestInterruptedReleaseFails(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "lease_ttl=5m", "grace_period=10m"))
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, unix.SIGHUP)

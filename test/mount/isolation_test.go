@@ -76,7 +76,6 @@ func testOpenSeesRemoteCommit(t *testing.T, m *mount) {
 }
 
 func testWritersShareInode(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("a", "old")
 	earlyReader := m.openFile("a", os.O_RDONLY)
 	first := m.beginSave("a", "first")

@@ -17,7 +17,6 @@ import (
 // TestTwoMountExerciser runs one seeded program on two mounts, and on a local directory that stands for both, and
 // compares every result. The program reads and writes only under locks, and renames what the other mount has open.
 func TestTwoMountExerciser(t *testing.T) {
-	requireLevel2(t)
 	stepCount := 500
 	if *runSlowTests {
 		stepCount = 5000

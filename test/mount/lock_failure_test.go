@@ -17,7 +17,6 @@ import (
 )
 
 func TestFailureOfOneLockHolder(t *testing.T) {
-	requireLevel2(t)
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"the next holder continues after a kill":      testHolderAfterKilledHolder,
 		"a concurrent holder learns of its lost data": testHolderBesideKilledHolder,
@@ -277,7 +276,6 @@ func testCommitsBesideDowngrades(t *testing.T, m *mount) {
 }
 
 func TestLockOutlivesRetentionOfRenamedEntry(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t))
 	m.putContent("next", "old")
 	m.putContent("file", "replaced")
@@ -296,7 +294,6 @@ func TestLockOutlivesRetentionOfRenamedEntry(t *testing.T) {
 }
 
 func TestUnlocksDuringBlockServerOutage(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=4s")
 	m.putContent("written", "0")
 	m.putContent("read", "content")

@@ -270,7 +270,6 @@ func testReleaseBeforeWaitersRequest(t *testing.T, m *mount) {
 }
 
 func TestUnlockLeavesTruncationOfAnotherVersion(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "retention=1h", "lease_ttl=5m"))
 	peer := m.startPeer()
 	// A release visits the inodes in a random order.

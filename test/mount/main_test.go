@@ -34,7 +34,7 @@ func TestMain(m *testing.M) {
 	if path := os.Getenv(mapperVariable); path != "" {
 		runMapper(path)
 	}
-	clustertest.Main(levelRunner{m})
+	clustertest.Main(shardRunner{m})
 }
 
 // requireFUSE skips the test if this user cannot mount.
@@ -48,7 +48,7 @@ func requireFUSE(t testing.TB) {
 
 func startCluster(t testing.TB, settings ...string) *clustertest.Cluster {
 	requireFUSE(t)
-	return clustertest.StartAtLevel(t, clustertest.NewOptions(settings...), getFeatureLevel())
+	return clustertest.Start(t, clustertest.NewOptions(settings...))
 }
 
 // runScenarios runs each scenario on its own mount of one cluster that retains versions.

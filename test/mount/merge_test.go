@@ -33,7 +33,6 @@ func appendText(t *testing.T, file *os.File, content string) {
 }
 
 func testAppendBesideLockedWrite(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("log", "old:")
 	header, appender := m.openFile("log", os.O_RDWR), m.openFile("log", os.O_WRONLY|os.O_APPEND)
 	require.NoError(t, setRangeLock(header, unix.F_SETLK, unix.F_WRLCK, 0, 4))
@@ -56,7 +55,6 @@ func testReaderLockBesideSave(t *testing.T, m *mount) {
 }
 
 func testRangeLockBesideSave(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "....")
 	require.NoError(t, setRangeLock(m.openFile("file", os.O_RDWR), unix.F_SETLK, unix.F_WRLCK, 100, 1))
 	output := m.runScript(
@@ -67,7 +65,6 @@ func testRangeLockBesideSave(t *testing.T, m *mount) {
 }
 
 func testTruncationBeforeOlderModifiedTime(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "old")
 	truncator, peer := m.beginSave("file", ""), m.startPeer()
 	later := peer.beginSave("file", "later save")

@@ -72,12 +72,10 @@ func testAttributesOfListedName(t *testing.T, m *mount) {
 }
 
 func testVersionsOfDeletedFile(t *testing.T, m *mount) {
-	requireLevel2(t)
 	require.Equal(t, "layout", m.runScript("echo layout > scene; rm scene; cat .cowstore-versions/*/*"))
 }
 
 func testRenamedRoot(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("sequence/shot/work/scene", "layout")
 	m.update(func(transaction *cowstore.Transaction) error { return transaction.Rename(m.root, m.root+".moved") })
 	m.root += ".moved"
@@ -89,7 +87,6 @@ func testRenamedRoot(t *testing.T, m *mount) {
 }
 
 func testRenamedAncestor(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("show/job/render/beauty/left/1", "")
 	job := int(m.openFile("show/job", os.O_RDONLY).Fd())
 	m.renameEntries("show", "renamed")
@@ -111,7 +108,6 @@ func testReplacedOpenDirectory(t *testing.T, m *mount) {
 }
 
 func testDirectoryTimesAfterCommit(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("shot/frame", "")
 	manifest := m.beginSave("shot/manifest", "frame")
 	m.statName("shot")
@@ -149,7 +145,6 @@ func testRenameOfChangingFile(t *testing.T, m *mount) {
 
 // testManyWorkingDirectories requires one poll to find all moves, however long the machine delays that poll.
 func testManyWorkingDirectories(t *testing.T, m *mount) {
-	requireLevel2(t)
 	const jobCount, movedCount = 200, 24
 	var links, renames []string
 	for index := range jobCount {

@@ -14,7 +14,6 @@ import (
 const exclusiveFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
 func TestUncommittedNames(t *testing.T) {
-	requireLevel2(t)
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"a rename moves the reservation": testRenamedNewFile,
 		"one of two racing calls fails":  testCreationRaces,
@@ -38,7 +37,6 @@ func (m *mount) requireNameTaken(name string) {
 }
 
 func TestUncommittedNamesSurviveLeaderKill(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "retention=1h"))
 	peer := m.startPeer()
 	m.runScript(`mkdir shot`)
@@ -110,10 +108,9 @@ func TestExclusiveCreationExcludesOtherMounts(t *testing.T) {
 		return err
 	}
 	file := m.openFile("claim", exclusiveFlags)
-	// At feature level 1, a new leader knows the name only from the next report.
-	waitUntil(t, func() bool { return errors.Is(tryCreation(), unix.EEXIST) })
+	require.ErrorIs(t, tryCreation(), unix.EEXIST)
 	require.NoError(t, m.cluster.KillNode(t.Context(), m.cluster.WaitUntilHealthy(t).Leader))
-	waitUntil(t, func() bool { return errors.Is(tryCreation(), unix.EEXIST) })
+	require.ErrorIs(t, tryCreation(), unix.EEXIST)
 	require.NoError(t, errors.Join(os.Remove(file.Name()), file.Close()))
 	waitUntil(t, func() bool { return tryCreation() == nil })
 }

@@ -62,7 +62,6 @@ func runRepeatedly(t *testing.T, step func()) (stop func()) {
 }
 
 func testReadsBesideUnlocks(t *testing.T, m *mount) {
-	requireLevel2(t)
 	const incrementCount, incrementsPerLock = 1000, 20
 	m.putContent("file", "\x00\x00\x00\x00")
 	reader := m.openFile("file", os.O_RDWR)
@@ -154,7 +153,6 @@ mapping.flush()`, access))
 
 // The child keeps the page dirty while each msync merges the other mount's write.
 func testMappingBesideRemoteRange(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", strings.Repeat(".", 22))
 	m.runMappingProgram(`
 remote = os.open("` + m.startPeer().getPath("file") + `", os.O_RDWR)
@@ -178,7 +176,6 @@ mapping.flush()`)
 }
 
 func testSecondLockInMappedPage(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "00")
 	m.runMappingProgram(`
 remote = os.open("` + m.startPeer().getPath("file") + `", os.O_RDWR)
@@ -195,7 +192,6 @@ fcntl.lockf(descriptor, fcntl.LOCK_UN)`)
 
 // The child opens a newer version than its parent, and so another inode.
 func testMappingBesideRangeOfOtherInode(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "---")
 	m.runMappingProgram(`
 import subprocess

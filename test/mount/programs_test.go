@@ -30,9 +30,6 @@ func TestPrograms(t *testing.T) {
 			continue
 		}
 		scenarios[name] = func(t *testing.T, m *mount) {
-			if name == "sqlite" {
-				requireLevel2(t)
-			}
 			clustertest.RequirePrograms(t, programs...)
 			script, err := os.ReadFile(filepath.Join("testdata", name+".sh"))
 			require.NoError(t, err)

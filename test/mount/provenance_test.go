@@ -66,7 +66,6 @@ func testForgottenTemporaryFile(t *testing.T, m *mount) {
 }
 
 func testSpoolAfterRename(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("shot/scene", "previous content")
 	file := m.openFile("shot/scene", os.O_RDWR)
 	writeAt(t, file, "modified", 0)

@@ -25,7 +25,6 @@ func TestRefusals(t *testing.T) {
 
 // runDatabaseProgram runs a Python program that has a connection in WAL mode, and returns its output.
 func (m *mount) runDatabaseProgram(program string) string {
-	requireLevel2(m.t)
 	clustertest.RequirePrograms(m.t, "python3", "sqlite3")
 	return m.runScript(fmt.Sprintf(`ulimit -c 0; python3 - <<'END'
 import contextlib, sqlite3, subprocess

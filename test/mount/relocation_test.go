@@ -11,7 +11,6 @@ import (
 // TestParentFollowsAnotherMachinesMove runs each script in a working directory that has just moved from old/parent to
 // new/parent. Each prints "new".
 func TestParentFollowsAnotherMachinesMove(t *testing.T) {
-	requireLevel2(t)
 	scenarios := map[string]func(*testing.T, *mount){"an open directory": testParentOfOpenDirectory}
 	for name, script := range map[string]string{
 		"a cached name":   `cat ../label`,
@@ -36,7 +35,6 @@ func TestParentFollowsAnotherMachinesMove(t *testing.T) {
 
 // Each command either fails with ESTALE, and then succeeds when it is repeated, or applies to the new parent at once.
 func TestChangeNeverAppliesToFormerParent(t *testing.T) {
-	requireLevel2(t)
 	scenarios := map[string]func(*testing.T, *mount){}
 	for name, command := range map[string]string{
 		"create": "echo text > ../added", "overwrite": "echo text > ../file", "mkdir": "mkdir ../added",
@@ -63,7 +61,7 @@ func TestChangeNeverAppliesToFormerParent(t *testing.T) {
 	runScenarios(t, scenarios)
 }
 
-func TestRemoteRenamesAreFollowedAtEachLevel(t *testing.T) {
+func TestRemoteRenamesAreFollowed(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"by a working directory": func(t *testing.T, m *mount) {
 			m.putContent("shot/notes", "old")

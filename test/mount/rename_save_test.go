@@ -70,7 +70,6 @@ func testReplacementConflicts(t *testing.T, m *mount) {
 }
 
 func testRotation(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("log", "first,")
 	appender := m.openFile("log", os.O_WRONLY|os.O_APPEND)
 	require.NoError(t, setFlock(appender, unix.LOCK_EX))
@@ -240,7 +239,6 @@ func testAppendsAfterTruncation(t *testing.T, m *mount) {
 }
 
 func testMovedTemporaryFile(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.writeFile("frame.part", "first")
 	m.renameEntries("frame.part", "delivered/frame")
 	m.putContent("frame.part", "second")
@@ -271,12 +269,10 @@ func testReopenOfReplacedFile(t *testing.T, m *mount) {
 			require.NoError(t, err)
 			require.Equal(t, "replacement", string(content))
 		}
-		requireLevel2(t)
 	}
 }
 
 func TestOverwrittenTemporaryFileIsKeptWithoutRetention(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t))
 	m.putContent("a.blend", "old")
 	m.writeFile("a.blend@", "loser")

@@ -12,7 +12,6 @@ import (
 )
 
 func TestKillKeepsWritesThatOthersRelyOn(t *testing.T) {
-	requireLevel2(t)
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"beside a holder of a shared lock":     testKilledWriterBesideSharedLock,
 		"in a partial checkpoint":              testKillAfterPartialCheckpoint,
@@ -144,7 +143,6 @@ func testCommitOfWriteAheadLogIndex(t *testing.T, m *mount) {
 
 // The calls are those of a connection that closes after a partial checkpoint.
 func TestOutageDivertsNoWriteToDatabaseInWALMode(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=4s")
 	m.putContent("db", "old")
 	m.putContent("db-shm", "")
@@ -160,7 +158,6 @@ func TestOutageDivertsNoWriteToDatabaseInWALMode(t *testing.T) {
 
 // SQLite trusts db-shm beside a shared lock on byte 128, although only its own machine's connections share that memory.
 func TestConnectionLockOfAnotherMountIsExclusive(t *testing.T) {
-	requireLevel2(t)
 	m := startMount(t, startCluster(t, "lease_ttl=5m", "epoch_interval=10s"))
 	peer := m.startPeer()
 	findLockType := func(tester *mount, name string) int16 {

@@ -98,7 +98,7 @@ func TestFullClusterLeavesLocalCopy(t *testing.T) {
 	options := clustertest.NewOptions()
 	options.BlockServerCount, options.Capacity = 3, 32<<20
 	requireFUSE(t)
-	m := startMount(t, clustertest.StartAtLevel(t, options, getFeatureLevel()))
+	m := startMount(t, clustertest.Start(t, options))
 	file, content := m.beginSave("file", ""), clustertest.GenerateContent(64<<20)
 	count, err := file.Write(content)
 	require.ErrorIs(t, errors.Join(err, file.Close()), unix.ENOSPC)

@@ -40,7 +40,6 @@ func testSaveAfterReleasedLock(t *testing.T, m *mount) {
 }
 
 func testHandlesBesideActiveAppender(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "old")
 	editor, appender := m.openFile("file", os.O_RDWR), m.openFile("file", os.O_WRONLY|os.O_APPEND)
 	reader := m.openFile("file", os.O_RDONLY)
@@ -60,7 +59,6 @@ func testHandlesBesideActiveAppender(t *testing.T, m *mount) {
 }
 
 func testCachedPagesBesideOutdatedReader(t *testing.T, m *mount) {
-	requireLevel2(t)
 	copied := (&mount{t: t, directory: t.TempDir()}).beginSave("copy", "")
 	sendFile := func(source *os.File) error {
 		_, err := unix.Sendfile(int(copied.Fd()), int(source.Fd()), new(int64), blockSize)

@@ -45,7 +45,6 @@ func testQuota(t *testing.T, m *mount) {
 	require.ErrorIs(t, file.Close(), unix.EDQUOT)
 	require.Empty(t, m.findNames("*"))
 
-	requireLevel2(t)
 	m.cluster.MustRun(t, "quota", "set", m.root, "none")
 	for deleted, err := range m.client.ReadDirWithDeleted(t.Context(), m.root) {
 		require.NoError(t, err)

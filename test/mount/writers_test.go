@@ -20,7 +20,6 @@ func TestUncommittedWritesStayWithTheirFile(t *testing.T) {
 }
 
 func testWriterFollowsRenames(t *testing.T, m *mount) {
-	requireLevel2(t)
 	for _, name := range []string{"log", "log.2", "log.3", "archive/log"} {
 		m.putContent(name, name)
 	}
@@ -50,7 +49,6 @@ func testMovedWriterConflicts(t *testing.T, m *mount) {
 }
 
 func testOpenSeesLockedWrites(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "--")
 	writer := m.openFile("file", os.O_RDWR)
 	require.NoError(t, setRangeLock(writer, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1))
@@ -61,7 +59,6 @@ func testOpenSeesLockedWrites(t *testing.T, m *mount) {
 }
 
 func testLockKeepsNewerDraft(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "first")
 	earlier := m.openFile("file", os.O_RDWR)
 	m.putContent("file", "second")
@@ -165,7 +162,6 @@ func testUnlinkOfEarlierInode(t *testing.T, m *mount) {
 }
 
 func testLockOnReplacedFile(t *testing.T, m *mount) {
-	requireLevel2(t)
 	m.putContent("file", "old")
 	replaced, replacement := m.openFile("file", os.O_RDWR), m.beginSave("replacement", "new")
 	require.NoError(t, cmp.Or(os.Rename(m.getPath("replacement"), m.getPath("file")), replacement.Close()))

@@ -3,14 +3,12 @@ package locks
 import (
 	"cmp"
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks/lockspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -31,9 +29,6 @@ const (
 func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksRequest) (*protocol.SetLocksResponse, error) {
 	set := request.Set
 	t, denial, err := s.admitRequest(ctx, set)
-	if errors.Is(err, errcode.UnsupportedVersion) && set.Identity >= lockrange.MinNameIdentity {
-		return s.setLevel1Name(ctx, request)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -145,9 +140,7 @@ func (t *term) findBlockers(requested *protocol.LockSet) (found blockers) {
 	case isName:
 		found.leases = t.listAwaitedNameHolders()
 	case t.awaitsReports(requested):
-		if found.leases = slices.Sorted(maps.Keys(t.unreported)); t.scheduler.Now() < t.level1ReportDeadline {
-			found.leases = append(found.leases, t.level1Leases...)
-		}
+		found.leases = slices.Sorted(maps.Keys(t.unreported))
 	}
 	return found
 }

@@ -2,7 +2,6 @@ package locks
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -35,9 +34,6 @@ func (s *Service) ReportLocks(
 		return nil, err
 	}
 	t, err := s.getTerm(ctx)
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		s.reportLevel1Names(ctx, request)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -107,7 +103,6 @@ func (t *term) applyReport(
 		}
 		h.hasReported, h.wasRestored = true, true
 		delete(t.unreported, request.Lease)
-		t.level1Leases = slices.DeleteFunc(t.level1Leases, func(lease uint64) bool { return lease == request.Lease })
 	case len(request.Sets) == 0:
 		// The client has received a response in this view.
 		h.lapsedOwners = nil

@@ -19,7 +19,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -40,15 +39,11 @@ type Service struct {
 	term       atomic.Pointer[term]
 	// beginning serializes the changes of term.
 	beginning *sched.Semaphore
-	// level1Names is replaced when the leadership ends.
-	level1Names atomic.Pointer[level1Names]
 }
 
 // NewService returns a Service that answers while RunLeader runs.
 func NewService(scheduler sched.Scheduler, database *state.Database, logger *slog.Logger) *Service {
-	s := &Service{scheduler: scheduler, database: database, logger: logger, beginning: sched.NewSemaphore(scheduler, 1)}
-	s.level1Names.Store(newLevel1Names())
-	return s
+	return &Service{scheduler: scheduler, database: database, logger: logger, beginning: sched.NewSemaphore(scheduler, 1)}
 }
 
 // RegisterHandlers adds the service's methods to mux.
@@ -73,8 +68,6 @@ func (s *Service) ReadClock(ctx context.Context, _ *protocol.Empty) (*protocol.C
 func (s *Service) RunLeader(ctx context.Context) {
 	s.leadership.Store(&ctx)
 	defer s.term.Store(nil)
-	defer s.level1Names.Store(newLevel1Names())
-	s.awaitLevel1Reports()
 	// Poll returns only ctx's error.
 	_ = sched.Poll(ctx, s.scheduler, cleanupInterval, func() (bool, error) {
 		if err := s.evictEndedLeases(ctx); err != nil && ctx.Err() == nil {
@@ -116,9 +109,7 @@ func (s *Service) getTerm(ctx context.Context) (*term, error) {
 		return t, nil
 	}
 	// A follower fails here, with the leader's address.
-	if err := s.database.Read(ctx, func(reader state.Reader) error {
-		return state.GetLevel(reader).Require(feature.Level2, "locking")
-	}); err != nil {
+	if err := s.database.Read(ctx, func(state.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
 	leadership := s.leadership.Load()

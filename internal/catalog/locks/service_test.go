@@ -42,7 +42,7 @@ type fixture struct {
 	sequence uint64
 }
 
-func newEmptyFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture {
 	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state", CacheSize: 1 << 20})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
@@ -52,11 +52,6 @@ func newEmptyFixture(t *testing.T) *fixture {
 	f.ctx = rpc.WithPeer(t.Context(), rpc.Peer{Name: "admin", Role: rpc.RoleAdmin})
 	f.database = state.NewDatabase(machine, f.log)
 	f.changeLeader()
-	return f
-}
-
-func newFixture(t *testing.T) *fixture {
-	f := newEmptyFixture(t)
 	require.NoError(t, namespace.Initialize(f.ctx, f.database, settings.Default()))
 	f.openLease()
 	f.openLease()
@@ -139,10 +134,8 @@ func TestLocksRequireOwnLeaseAndReadGrant(t *testing.T) {
 	require.Empty(t, page.Locks)
 }
 
-func TestNothingIsLoggedBelowLevel2(t *testing.T) {
-	f := newEmptyFixture(t)
+func TestNothingIsLoggedBeforeTheFirstLock(t *testing.T) {
+	f := newFixture(t)
 	f.log.beforeProposal = func() { t.Error("a command was proposed") }
-	_, err := f.requestLock(1, true)
-	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.NoError(t, f.service.evictEndedLeases(f.ctx))
 }

@@ -3,7 +3,6 @@ package locks
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -15,9 +14,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
-
-// level1ReportTimeout exceeds two of the intervals at which a client reports below feature level 2.
-const level1ReportTimeout = 5 * time.Second
 
 // term is one leader's memory of all locks. It starts from the rows, and no other term can change them until it ends.
 type term struct {
@@ -42,10 +38,6 @@ type term struct {
 	holders, unreported map[uint64]*holder
 	// waiters has, by lease, the requests in progress that have blocked owners.
 	waiters map[uint64][]*protocol.TestLockRequest
-	// level1Leases may have granted themselves shared locks before the upgrade was finalized. Unless they have
-	// registered, each term awaits their reports until level1ReportDeadline.
-	level1Leases         []uint64
-	level1ReportDeadline time.Duration
 }
 
 // holder is a lease that uses locks.
@@ -78,14 +70,6 @@ type entry struct {
 
 // beginTerm invalidates the proposals of earlier terms, and loads the rows.
 func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.Database) (*term, error) {
-	var level1Leases []uint64
-	if err := database.ReadLocal(func(reader state.Reader) error {
-		level1Leases = slices.DeleteFunc(namespace.ListLevel1Leases(reader),
-			func(lease uint64) bool { return holderRows.Has(reader, state.NewKey(lease)) })
-		return nil
-	}); err != nil {
-		return nil, err
-	}
 	id, err := beginTermCommand.Propose(ctx, database, &protocol.Empty{})
 	if err != nil {
 		return nil, err
@@ -94,7 +78,6 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 		scheduler: scheduler, database: database, id: *id, evicting: sched.NewSemaphore(scheduler, 1),
 		files: lockTable{}, holders: map[uint64]*holder{}, unreported: map[uint64]*holder{},
 		directories: map[uint64]lockedDirectory{}, clockOrigin: scheduler.WallTime().Add(-scheduler.Now()),
-		level1Leases: level1Leases, level1ReportDeadline: scheduler.Now() + level1ReportTimeout,
 		waiters: map[uint64][]*protocol.TestLockRequest{},
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
