@@ -22,7 +22,7 @@ const (
 
 var (
 	errOpenLimit     = errors.New("the mount cannot open another file")
-	errPinsExhausted = fmt.Errorf("%w: its open files have reserved %d versions, %d for each reader and %d for each writer",
+	errPinsExhausted = fmt.Errorf("%w: open files have reserved %d versions, %d for a reader and %d for a writer",
 		errOpenLimit, maxReservedPinCount, readerPinCount, writerPinCount)
 )
 
