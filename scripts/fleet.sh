@@ -9,10 +9,12 @@
 #   FLEET_DIRECTORY/fleet.sh report DIRECTORY
 #       merges and judges the archives of "collect" that are below DIRECTORY
 #
-# An inventory line is "catalog HOST", "block-server HOST RACK SERVER_COUNT", "load HOST" or "catalog-load HOST".
+# An inventory line is "catalog HOST", "block-server HOST RACK SERVER_COUNT", "proxy HOST RACK", "load HOST" or
+# "catalog-load HOST". Without a "load" host, the catalog runs alone.
 #
 #   start                  starts the host's nodes, and samples their metrics
 #   boot                   is "start" without the catalog's restart markers, for a power loss that keeps tmpfs
+#   schedule UNIX_TIME     runs the plan's phases and their faults from that time on. The hosts' clocks must agree
 #   stop [SIGNAL]          signals every process that the steps started
 #   profile NAME SECONDS   saves a CPU profile of the host's first node
 #   collect DIRECTORY      writes the host's logs and results to DIRECTORY/HOST.tar.zst
@@ -43,6 +45,7 @@ generate_fleet() {
   mkdir "$1"
   tr -d '\r' | awk NF >"$1/inventory"
   cp "$script_directory"/fleet*.sh "$1"
+  grep -q '^load ' "$1/inventory" || cat "$1/fleet_plan_catalog.sh" >>"$1/fleet_plan.sh"
   printf '%s\n' "${@:2}" >>"$1/fleet_plan.sh"
   load_plan "$(realpath "$1")"
   git -C "$script_directory" rev-parse HEAD >"$fleet/commit"
@@ -51,7 +54,9 @@ generate_fleet() {
     "$fleet/inventory")
   cowstore init --dir "$fleet/nodes" "${catalogs[@]}" "${settings[@]/#/--set=}" >/dev/null
   while read -r role host rack count; do
-    [[ $role != catalog ]] || set_local_addresses "$host" 0
+    [[ $role != proxy ]] ||
+      cowstore init proxy "$host-0" --dir "$fleet/nodes" --address "$host:$first_port" --rack "$rack" >/dev/null
+    [[ $role != catalog && $role != proxy ]] || set_local_addresses "$host" 0
     for index in $(seq "${count:-0}"); do
       cowstore init block-server "$host-$index" --dir "$fleet/nodes" --address "$host:$((first_port + index))" \
         --rack "$rack" --store "$data_directory/$host-$index/data=$store_capacity" >/dev/null
@@ -75,16 +80,19 @@ run_step() {
     END { if (role) print role, host_index, counts[role], server_count }' "$fleet/inventory") ||
     { echo "host=$host is not in the inventory" >&2 && exit 2; }
   case $role in
-    catalog) node_indexes=(0) ;;
+    catalog | proxy) node_indexes=(0) ;;
     *) mapfile -t node_indexes < <(seq "$server_count") ;;
   esac
   mkdir -p "$log_directory/$role/$host"
   cd "$log_directory/$role/$host"
   # shellcheck source=scripts/fleet_load.sh
   source "$fleet/fleet_load.sh"
+  # shellcheck source=scripts/fleet_schedule.sh
+  source "$fleet/fleet_schedule.sh"
   case $2 in
     start) start_nodes ;;
     boot) remove_restart_markers; start_nodes ;;
+    schedule) run_schedule "$3" ;;
     stop) signal_processes "${3:-TERM}" ./*.lock ;;
     profile) save_profile "${@:3}" ;;
     collect) collect_results "$3" ;;
@@ -134,7 +142,12 @@ sample_metrics() {
 
 read_machine_metrics() {
   awk -v tick_rate="$(getconf CLK_TCK)" '
-    $1 == "cpu" { printf "machine_cpu_seconds_total %f\n", ($2 + $3 + $4 + $7 + $8) / tick_rate }
+    $1 == "cpu" {
+      printf "machine_cpu_seconds_total %f\n", ($2 + $3 + $4 + $7 + $8) / tick_rate
+      printf "idle_seconds_total %f\ndisk_wait_seconds_total %f\n", $5 / tick_rate, $6 / tick_rate
+      printf "stolen_seconds_total %f\n", $9 / tick_rate
+    }
+    $1 == "Tcp:" && $6 ~ /^[0-9]/ { printf "segments_total %.0f\n", $11 + $12 }
     $2 ~ /^\(cowstore/ { printf "cowstore_cpu_seconds_total %f\n", ($14 + $15) / tick_rate }
     $1 == "Tcp:" && $6 ~ /^[0-9]/ { print "dials_total", $6 "\naccepts_total", $7 "\nretransmissions_total", $13 }
     $1 == "TCP:" { print "sockets", $3 }

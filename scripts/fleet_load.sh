@@ -5,7 +5,7 @@
 #   throughput                  runs `mix` in a closed loop
 #   prepare                     fills the cluster, and starts the load processes at a rate of 0 and the recorders
 #   phase NAME SECONDS PERCENT  offers that percentage of the target rate, which then stays in force. The report
-#                               requires the limits of a phase named "target", and the recovery of "power-loss"
+#                               requires the recovery of one named "power-loss". The step "schedule" runs the others
 #   delete                      deletes one fill file of each host
 #   finish                      ends the load, and checks the recorded histories
 #   check                       verifies every file, and runs a full pass once all garbage should have been freed
@@ -13,17 +13,18 @@
 #
 # "phases" gets lines of "NAME WORKLOAD START END RATE", and "results" lines of "UNIX_TIME NAME VALUE".
 
+workload=studio
+if [[ $role == catalog-load ]]; then
+  workload=catalog publish_rate=$catalog_publish_rate clients_per_process=$catalog_clients_per_process
+fi
+
 run_load_step() {
-  workload=studio
-  if [[ $role == catalog-load ]]; then
-    [[ $1 =~ ^(prepare|phase|finish)$ ]] || return 0
-    workload=catalog publish_rate=$catalog_publish_rate clients_per_process=$catalog_clients_per_process
-  fi
+  [[ $role == load || $1 =~ ^(wait|prepare|phase|finish)$ ]] || return 0
   case $1 in
     wait) wait_until is_cluster_ready ;;
     throughput) measure_throughput ;;
     prepare) prepare_load ;;
-    phase) run_phase "${@:2}" ;;
+    phase) run_phase "$2" $((EPOCHSECONDS + 1)) "$3" "$4" ;;
     delete) cowstore rm "/fill-$host/deleted" >/dev/null ;;
     finish) finish_load ;;
     check) check_cluster ;;
@@ -42,7 +43,7 @@ wait_until() {
 
 is_cluster_ready() {
   cowstore status --json >status.json 2>>steps.log &&
-    jq -e --argjson count "$(awk '{ count += $1 == "catalog" ? 1 : $4 } END { print count }' "$fleet/inventory")" \
+    jq -e --argjson count "$(awk '{ count += $1 ~ /^(catalog|proxy)$/ ? 1 : $4 } END { print count }' "$fleet/inventory")" \
       '.healthy and .under_replicated_blocks == 0 and ([.nodes[] | select(.up and .current)] | length) == $count' \
       status.json >/dev/null
 }
@@ -115,17 +116,19 @@ prepare_load() {
     done
   fi
   for lock in "$workload"-*.lock; do wait_until has_load_started "${lock%.lock}"; done
-  if [[ $role == load ]] && ((host_index < recorder_count)); then
+  if ((host_index < recorder_count)); then
     start_process recorder exec faults record history.record --duration 1h --rate 10 --seed "$SRANDOM" \
       --space-deadline "${garbage_deadline_s}s"
   fi
 }
 
+# run_phase NAME START_TIME SECONDS PERCENT
 run_phase() {
-  local start_time=$((EPOCHSECONDS + 1))
-  set_rate "$(jq -n "$publish_rate * $3 / 100 / $process_count")"
-  sleep $(($2 + 1))
-  echo "$1 $workload $start_time $((start_time + $2)) $(jq -n "$publish_rate * $3 / 100")" >>phases
+  local rate
+  rate=$(awk "BEGIN { print $publish_rate * $4 / 100 }")
+  set_rate "$(awk "BEGIN { print $rate / $process_count }")"
+  sleep_until $(($2 + $3))
+  echo "$1 $workload $2 $(($2 + $3)) $rate" >>phases
 }
 
 finish_load() {

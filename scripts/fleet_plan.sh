@@ -1,10 +1,10 @@
 # shellcheck shell=bash disable=SC2034
-# The full-size run of fleet.sh, for 5 catalog hosts, 200 hosts of 6 block servers, and 40 load hosts.
+# The full-size run of fleet.sh, for 5 catalog hosts, 120 hosts of 10 block servers, 64 proxy hosts and 40 load hosts.
 # Counts, rates and sizes are per host.
 data_directory=/var/tmp/fleet-data
 log_directory=/var/tmp/fleet-logs
 first_port=7400
-store_capacity=1200MiB
+store_capacity=750MiB
 settings=(block_size=64KiB epoch_interval=2s lease_ttl=30s retention=5s grace_period=5s cycle_interval=20s
   repair_delay=90s)
 # A deleted version stays a root for at most retention + 2 * lease_ttl.
@@ -15,10 +15,13 @@ sample_interval_s=5
 process_count=10
 clients_per_process=25
 publish_rate=150
-max_rate_percent=300
+max_rate_percent=400
 studio_file_size=384MiB
 fill_file_size=512MiB
-# The first recorder_count load hosts also run `faults record`.
+# A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
+schedule=("cold-start 65 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
+  "overload 60 400" "after-overload 30 100" "idle 30 0")
+# The first recorder_count load hosts of each role also run `faults record`.
 recorder_count=4
 farm_file_size=32MiB
 farm_clients_per_process=25

@@ -49,26 +49,41 @@ func (r *report) printVerdict(isMet bool, format string, arguments ...any) {
 
 func (r *report) judgeRun() {
 	r.printVerdict(len(r.missingHosts) == 0, "logs of every host: missing=%v", r.missingHosts)
-	if target := r.requirePhase("target", "studio"); target != nil {
-		r.printVerdict(r.isWithinLimits(target, target.start, target.end), "target: rate, p99 and successes")
+	r.judgeSchedule()
+	r.judgeCheck("catalog_answers", len(r.hosts[roleCatalogLoad]))
+	r.judgeCheck("history", 1)
+	if !r.isCatalogAlone() {
+		r.judgeBlockServers()
+	}
+}
+
+func (r *report) judgeBlockServers() {
+	if target := r.findPhase("target", "studio"); target != nil {
 		r.judgeGarbage(target)
 	}
-	if powerLoss := r.requirePhase("power-loss", "studio"); powerLoss != nil {
+	if powerLoss := r.requirePhase("power-loss"); powerLoss != nil {
 		outageStart, recoveryTime := r.findOutageStart(powerLoss), r.findRecoveryTime(powerLoss)
 		r.printVerdict(recoveryTime < powerLoss.end && recoveryTime-outageStart <= maxRecoverySeconds,
 			"power-loss: outside the limits for %d s, of which %d s before the restart; recovered=%t",
 			recoveryTime-outageStart, powerLoss.start-outageStart, recoveryTime < powerLoss.end)
 	}
-	if farm := r.requirePhase("farm", "farm"); farm != nil {
+	if farm := r.requirePhase("farm"); farm != nil {
 		sum := r.latencies["farm_read"].sumInterval(farm.start, farm.end)
 		r.printVerdict(sum.FailedCount == 0 && sum.countSuccesses() > 0, "farm: %d readers failed", sum.FailedCount)
 	}
 	r.judgeChecks()
 }
 
-func (r *report) requirePhase(name, workload string) *phase {
+// requirePhase returns a phase of the main workload, or nil.
+func (r *report) requirePhase(name string) *phase {
+	workload, role := "studio", roleLoad
+	if r.isCatalogAlone() {
+		workload, role = "catalog", roleCatalogLoad
+	} else if name == "farm" {
+		workload = name
+	}
 	p := r.findPhase(name, workload)
-	if p == nil || p.hostCount != len(r.hosts[roleLoad]) {
+	if p == nil || p.hostCount != len(r.hosts[role]) {
 		r.printVerdict(false, "%s: not run once on every load host", name)
 	}
 	return p
@@ -114,19 +129,19 @@ func (r *run) findRecoveryTime(p *phase) int64 {
 	return p.end
 }
 
+// judgeCheck requires that the check ran at least minCount times, and never failed.
+func (r *report) judgeCheck(name string, minCount int) {
+	results := r.results[name+"_failures"]
+	r.printVerdict(len(results) >= minCount && sumValues(results) == 0,
+		"%s: %.0f of %d checks failed", name, sumValues(results), len(results))
+}
+
 func (r *report) judgeChecks() {
-	loadHostCount := len(r.hosts[roleLoad])
-	for _, check := range []struct {
-		name     string
-		minCount int
-	}{
-		{"mix_answers", loadHostCount}, {"studio_answers", loadHostCount}, {"farm_answers", loadHostCount},
-		{"catalog_answers", len(r.hosts["catalog-load"])}, {"history", 1}, {"fill", loadHostCount},
-		{"verify", loadHostCount}, {"revived_blocks", 1}, {"full_pass", 1}, {"health", 1},
-	} {
-		results := r.results[check.name+"_failures"]
-		r.printVerdict(len(results) >= check.minCount && sumValues(results) == 0,
-			"%s: %.0f of %d checks failed", check.name, sumValues(results), len(results))
+	for _, name := range []string{"mix_answers", "studio_answers", "farm_answers", "fill", "verify"} {
+		r.judgeCheck(name, len(r.hosts[roleLoad]))
+	}
+	for _, name := range []string{"revived_blocks", "full_pass", "health"} {
+		r.judgeCheck(name, 1)
 	}
 	storedBytes := r.sumGauge("store_live_bytes", int64(sumValues(r.results["settled_time"])))
 	expectedBytes := block.ReplicaCount * sumValues(r.results["distinct_bytes"])

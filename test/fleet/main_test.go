@@ -89,3 +89,25 @@ func TestGarbageIsOverdueIfTheFileSystemsKeepGrowing(t *testing.T) {
 		require.Equal(t, expectedMissCount, r.missCount)
 	}
 }
+
+func TestOverloadCountsOnlyTimelySuccesses(t *testing.T) {
+	// One operation in three is timely, one is late and one fails.
+	r := &report{output: t.Output(), run: newTestRun(t, func(_, _, index int) (time.Duration, bool) {
+		return time.Duration(index%3) * time.Second, index%3 < 2
+	})}
+	overload := r.findPhase("target", "studio")
+	r.judgeOverload(overload, overload.rate/4)
+	require.Zero(t, r.missCount)
+	r.judgeOverload(overload, overload.rate/2)
+	require.Equal(t, len(kinds), r.missCount)
+}
+
+func TestFaultPhaseRequiresItsFault(t *testing.T) {
+	r := &report{output: t.Output(), run: newTestRun(t, func(_, _, _ int) (time.Duration, bool) { return 0, true })}
+	p := r.findPhase("target", "studio")
+	r.judgeFault(p)
+	require.Equal(t, len(kinds), r.missCount)
+	r.missCount, r.results = 0, map[string][]float64{"target_faults": {1}}
+	r.judgeFault(p)
+	require.Zero(t, r.missCount)
+}

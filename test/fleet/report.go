@@ -9,6 +9,12 @@ import (
 	"time"
 )
 
+// mainMetrics show where each kind of host spends its time.
+var mainMetrics = []string{
+	"machine_cpu_seconds_total", "cowstore_cpu_seconds_total", "disk_wait_seconds_total", "stolen_seconds_total",
+	"idle_seconds_total", "segments_total", "refusals_total", "raft_leader_changes_total",
+}
+
 type report struct {
 	*run
 	output                      io.Writer
@@ -40,8 +46,7 @@ func (r *report) printPhase(p *phase) {
 				sum.getPercentile(100), sum.countSuccesses(), sum.FailedCount)
 		}
 	}
-	// The catalog workload only accompanies studio.
-	if p.workload != "catalog" {
+	if p.workload != "catalog" || r.isCatalogAlone() {
 		for _, role := range slices.Sorted(maps.Keys(r.hosts)) {
 			r.printMetrics(role, p)
 		}
@@ -53,7 +58,7 @@ func (r *report) printMetrics(role string, p *phase) {
 	sums, maximums := map[string]float64{}, map[string]float64{}
 	for _, host := range r.hosts[role] {
 		for name := range host {
-			if !r.showsMetrics && name != "machine_cpu_seconds_total" && name != "refusals_total" {
+			if !r.showsMetrics && !slices.Contains(mainMetrics, name) {
 				continue
 			}
 			_, value := findRange([]hostMetrics{host}, name, p.start, p.end)

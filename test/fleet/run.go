@@ -13,7 +13,7 @@ import (
 	"strings"
 )
 
-const roleBlockServer, roleCatalog, roleLoad = "block-server", "catalog", "load"
+const roleBlockServer, roleCatalog, roleLoad, roleCatalogLoad = "block-server", "catalog", "load", "catalog-load"
 
 // run is the merged content of the hosts' log directories.
 type run struct {
@@ -26,6 +26,8 @@ type run struct {
 	results      map[string][]float64
 	missingHosts []string
 }
+
+func (r *run) isCatalogAlone() bool { return len(r.hosts[roleLoad]) == 0 }
 
 // phase is the interval of Unix times in which all hosts of a workload were in one phase.
 type phase struct {
