@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -148,6 +149,9 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 	}
 	if wasIdle {
 		s.options.Scheduler.Go(func() { term.drainQueue(path) })
+	} else {
+		// The patch joins a batch, so the patches of a busy file leave the admission queue to those of other files.
+		flow.GetTicket(ctx).Suspend()
 	}
 	if !s.options.Scheduler.Wait(ctx, queued.answered, sched.NoTimeout) {
 		return nil, errcode.OutcomeUnknown.Errorf("the request ended while its patch for %q was queued", path)

@@ -2,78 +2,110 @@ package server
 
 import (
 	"context"
-	"sync"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// journal/catalog-admission.md has the measurements behind these values. The unit of cost is one small operation.
 const (
-	// maximumDelay bounds the mean latency of the admitted requests of one method.
-	maximumDelay = 200 * time.Millisecond
-	// minimumConcurrency requests are always admitted. That fills the batches of the log, and absorbs short pauses.
-	minimumConcurrency = 2048
+	targetQueueDelay = 50 * time.Millisecond
+	// maxQueueDelay outlasts an election, so that the requests that accumulate during one are not shed.
+	maxQueueDelay = time.Second
+
+	readCapacity   = 4096
+	commitCapacity = 1024
+	// maxWaitingCost is above one second of a replica's throughput, so it bounds memory only in a burst.
+	maxWaitingCost = 1 << 17
+
+	// maxSmallCommitCost separates the two queues of commits.
+	maxSmallCommitCost = 16
+	// largeCommitCapacity bounds the operations that precede a small commit in the log, unless one commit has more.
+	largeCommitCapacity = 2000
+	maxWaitingLargeCost = 1 << 21
 )
 
-// wrapHandler adds admission control to the methods whose rate follows the clients' load, and lets followers serve
-// reads. Renewals, resolutions, heartbeats and consensus are never refused, because losing them creates more work.
-func (s *Server) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
-	switch {
-	case protocol.IsServedByFollowers(method):
-		return limitDelay(s.scheduler, func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-			return next(state.AllowFollowerRead(ctx), body, payload)
+// admission has a queue for each kind of request whose rate follows the clients' load. Renewals, resolutions,
+// heartbeats and consensus pass no queue, because losing them creates more work.
+type admission struct {
+	reads, commits *flow.Queue
+	// merges hold their cost while block servers answer, so they must not share a queue with commits.
+	merges *flow.Queue
+	// largeCommits is FIFO for each user and sheds nothing for its delay, because each may follow a long upload.
+	largeCommits *flow.Queue
+	// holdsTurn reports whether the transaction of ctx's peer holds a turn.
+	holdsTurn func(ctx context.Context, transaction uint64) bool
+}
+
+func newAdmission(scheduler sched.Scheduler, holdsTurn func(context.Context, uint64) bool) *admission {
+	newQueue := func(capacity int64) *flow.Queue {
+		return flow.New(scheduler, flow.Options{
+			Name: "the catalog", Capacity: capacity, MaxWaitingCost: maxWaitingCost,
+			TargetDelay: targetQueueDelay, MaxDelay: maxQueueDelay,
 		})
-	case method == protocol.Commit.Descriptor || method == protocol.Merge.Descriptor:
-		return limitDelay(s.scheduler, next)
 	}
-	return next
+	return &admission{
+		reads: newQueue(readCapacity), commits: newQueue(commitCapacity), merges: newQueue(commitCapacity),
+		largeCommits: flow.New(scheduler, flow.Options{
+			Name: "the catalog's queue of large commits", Capacity: largeCommitCapacity, MaxWaitingCost: maxWaitingLargeCost,
+		}),
+		holdsTurn: holdsTurn,
+	}
 }
 
-// limitDelay refuses a request, before decoding it, if those in progress will take longer than maximumDelay.
-func limitDelay(scheduler sched.Scheduler, next rpc.Handler) rpc.Handler {
-	limiter := &concurrencyLimiter{periodStart: scheduler.Now()}
-	refusal := errcode.Overloaded.Errorf("the catalog is overloaded: it has more than %s of requests in progress",
-		maximumDelay)
+// GetQueueStatistics describes each admission queue by its name.
+func (s *Server) GetQueueStatistics() map[string]flow.Statistics {
+	a := s.admission
+	return map[string]flow.Statistics{
+		"read": a.reads.GetStatistics(), "commit": a.commits.GetStatistics(), "merge": a.merges.GetStatistics(),
+		"large_commit": a.largeCommits.GetStatistics(),
+	}
+}
+
+// wrapHandler is an argument of rpc.Mux.Wrap. It admits a request before decoding it, and lets followers serve reads.
+func (a *admission) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+	isRead := protocol.IsServedByFollowers(method)
+	if !isRead && method != protocol.Commit.Descriptor && method != protocol.Merge.Descriptor {
+		return next
+	}
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-		if !limiter.admitRequest() {
-			return rpc.Message{}, refusal
+		request := flow.Request{User: rpc.GetPeer(ctx).GetPrincipal(), Priority: rpc.GetPriority(ctx)}
+		var ticket *flow.Ticket
+		var err error
+		switch {
+		case isRead:
+			ctx, request.Cost = state.AllowFollowerRead(ctx), estimateReadCost(method, body)
+			ticket, err = a.reads.Acquire(ctx, request)
+		case method == protocol.Merge.Descriptor:
+			request.Cost = min(estimateSizeCost(body), maxSmallCommitCost)
+			ticket, err = a.merges.Acquire(ctx, request)
+		default:
+			ticket, err = a.admitCommit(ctx, request, body)
 		}
-		defer func() { limiter.finishRequest(scheduler.Now()) }()
-		return next(ctx, body, payload)
+		if err != nil {
+			return rpc.Message{}, err
+		}
+		defer ticket.Release()
+		return next(flow.WithTicket(ctx, ticket), body, payload)
 	}
 }
 
-// concurrencyLimiter admits as many concurrent requests as lately finished in maximumDelay. By Little's law, that
-// bounds their mean latency on any hardware.
-type concurrencyLimiter struct {
-	mutex               sync.Mutex
-	runningCount, limit int
-	// finishedCount counts from periodStart.
-	finishedCount int
-	periodStart   time.Duration
-}
-
-func (l *concurrencyLimiter) admitRequest() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.runningCount >= max(l.limit, minimumConcurrency) {
-		return false
+func (a *admission) admitCommit(ctx context.Context, request flow.Request, body []byte) (*flow.Ticket, error) {
+	cost, transaction := summarizeCommit(body)
+	if request.Cost = cost; cost > maxSmallCommitCost {
+		request.Priority = flow.PriorityNormal
 	}
-	l.runningCount++
-	return true
-}
-
-func (l *concurrencyLimiter) finishRequest(now time.Duration) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.runningCount--
-	l.finishedCount++
-	if elapsed := now - l.periodStart; elapsed >= maximumDelay {
-		l.limit = int(time.Duration(l.finishedCount) * maximumDelay / elapsed)
-		l.finishedCount, l.periodStart = 0, now
+	if a.holdsTurn(ctx, transaction) {
+		request.Priority = flow.PriorityHigh
 	}
+	if cost <= maxSmallCommitCost {
+		return a.commits.Acquire(ctx, request)
+	}
+	// The wait, and the commit's own latency, must not hold a credit that small commits could use.
+	flow.GetTicket(ctx).Suspend()
+	return a.largeCommits.Acquire(ctx, request)
 }

@@ -2,45 +2,134 @@ package server
 
 import (
 	"context"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// A handler that completes 10,000 requests a second is offered 20,000 for two seconds of virtual time.
-func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		workers := sched.NewSemaphore(sched.System, 10)
-		var executedCount atomic.Int64
-		handler := limitDelay(sched.System, func(ctx context.Context, _, _ []byte) (rpc.Message, error) {
-			err := workers.Acquire(ctx)
-			defer workers.Release()
-			time.Sleep(time.Millisecond)
-			executedCount.Add(1)
+const operationTime = 20 * time.Microsecond
+
+// commitPipeline is the admission and the turns before a log that applies one operation in operationTime.
+type commitPipeline struct {
+	turns    *TurnQueue
+	handler  rpc.Handler
+	requests sync.WaitGroup
+	// applied has the transactions in the order of the log.
+	applied []uint64
+}
+
+func newCommitPipeline() *commitPipeline {
+	p := &commitPipeline{turns: NewTurnQueue(sched.System, func(context.Context, string) error { return nil })}
+	applier := sched.NewSemaphore(sched.System, 1)
+	commit := func(ctx context.Context, body, _ []byte) (rpc.Message, error) {
+		decoded, err := protocol.Commit.DecodeRequest(body)
+		if err != nil {
 			return rpc.Message{}, err
-		})
-		var requests sync.WaitGroup
-		for range 40_000 {
-			time.Sleep(50 * time.Microsecond)
-			requests.Go(func() {
-				start := time.Now()
-				if _, err := handler(t.Context(), nil, nil); err != nil {
-					assert.ErrorIs(t, err, errcode.Overloaded)
-					assert.Zero(t, time.Since(start))
-				}
-				assert.Less(t, time.Since(start), maximumDelay*11/10)
-			})
 		}
-		require.InEpsilon(t, 20_000, executedCount.Load(), 0.01)
-		requests.Wait()
+		request := decoded.(*protocol.CommitRequest)
+		defer p.turns.GateCommit(ctx, request)(nil)
+		err = applier.Acquire(ctx)
+		defer applier.Release()
+		time.Sleep(time.Duration(len(request.Operations)) * operationTime)
+		p.applied = append(p.applied, request.Attempt.Transaction)
+		return rpc.Message{}, err
+	}
+	p.handler = newAdmission(sched.System, p.turns.HoldsTurn).wrapHandler(protocol.Commit.Descriptor, commit)
+	return p
+}
+
+func encodeCommit(t *testing.T, transaction uint64, path string, operationCount int) []byte {
+	body, err := proto.Marshal(&protocol.CommitRequest{
+		Attempt:    &protocol.Attempt{Transaction: transaction, Number: 1},
+		Operations: slices.Repeat([]*protocol.Operation{{Path: path}}, operationCount),
 	})
+	require.NoError(t, err)
+	return body
+}
+
+// startCommit returns once the commit waits.
+func (p *commitPipeline) startCommit(t *testing.T, body []byte) {
+	p.requests.Go(func() {
+		_, err := p.handler(t.Context(), body, nil)
+		assert.NoError(t, err)
+	})
+	synctest.Wait()
+}
+
+func (p *commitPipeline) measureCommit(t *testing.T, body []byte) time.Duration {
+	start := time.Now()
+	_, err := p.handler(t.Context(), body, nil)
+	require.NoError(t, err)
+	return time.Since(start)
+}
+
+func listTransactions(count int) (transactions []uint64) {
+	for index := range uint64(count) {
+		transactions = append(transactions, index+1)
+	}
+	return transactions
+}
+
+func TestWritersThatWaitForATurnDelayNoOtherFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, transactions := newCommitPipeline(), listTransactions(3*commitCapacity)
+		endTurn := p.turns.HoldTurn(t.Context(), "/hot", true)
+		for _, transaction := range transactions {
+			p.startCommit(t, encodeCommit(t, transaction, "/hot", 1))
+		}
+		require.Equal(t, operationTime, p.measureCommit(t, encodeCommit(t, 0, "/other", 1)))
+		time.Sleep(2 * maxQueueDelay)
+		endTurn()
+		p.requests.Wait()
+		require.Equal(t, transactions, p.applied[1:])
+	})
+}
+
+func TestSmallCommitWaitsForOneLargeCommit(t *testing.T) {
+	const operationCount = 10_000
+	synctest.Test(t, func(t *testing.T) {
+		p, transactions := newCommitPipeline(), listTransactions(16)
+		for _, transaction := range transactions {
+			p.startCommit(t, encodeCommit(t, transaction, "/large", operationCount))
+		}
+		require.Equal(t, (operationCount+1)*operationTime, p.measureCommit(t, encodeCommit(t, 0, "/small", 1)))
+		p.requests.Wait()
+		require.Equal(t, transactions, slices.Delete(p.applied, 1, 2))
+	})
+}
+
+func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newCommitPipeline()
+		_, err := p.turns.acquireWriterTurn(t.Context(), &protocol.WaitForTurnRequest{Path: "/hot"}, writer{"", 7})
+		require.NoError(t, err)
+		for range 2 * commitCapacity {
+			p.startCommit(t, encodeCommit(t, 0, "/other", 1))
+		}
+		require.Equal(t, (commitCapacity+1)*operationTime, p.measureCommit(t, encodeCommit(t, 7, "/hot", 1)))
+		p.requests.Wait()
+	})
+}
+
+func TestSummarizeCommit(t *testing.T) {
+	body := encodeCommit(t, 1<<40, "/a", 300)
+	cost, transaction := summarizeCommit(body)
+	require.EqualValues(t, 300, cost)
+	require.EqualValues(t, 1<<40, transaction)
+	for size := range body {
+		cost, _ := summarizeCommit(body[:size])
+		require.Positive(t, cost)
+	}
+	cost, _ = summarizeCommit(encodeCommit(t, 1, string(make([]byte, 100*bytesPerCost)), 1))
+	require.EqualValues(t, 101, cost)
 }

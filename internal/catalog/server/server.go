@@ -94,6 +94,7 @@ type Server struct {
 	scheduler sched.Scheduler
 	log       Log
 	turns     *TurnQueue
+	admission *admission
 	tasks     []*leaderTask
 	options   Options
 	// term is the context of the last term in which this replica led, or nil.
@@ -130,6 +131,7 @@ func New(options Options) *Server {
 		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
 	}
 	server.turns.ExpandPath = namespace.NewPathExpander(database)
+	server.admission = newAdmission(scheduler, server.turns.HoldsTurn)
 	server.Access = access.NewService(database, options.Authority)
 	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)
@@ -254,7 +256,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetSavedRevocations, s.listLoggedRevocations)
 	rpc.Handle(mux, protocol.GetRevision, s.getRevision)
 	mux.Wrap(decodeStartRevision)
-	mux.Wrap(s.wrapHandler)
+	mux.Wrap(s.admission.wrapHandler)
 	// It wraps the administrative handlers, so it follows them.
 	s.Audit.RegisterHandlers(mux)
 	mux.Wrap(s.checkRevocations)

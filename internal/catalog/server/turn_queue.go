@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -267,6 +268,11 @@ func (q *TurnQueue) isContended(path string) bool {
 	return len(q.tickets[path]) > 0
 }
 
+// HoldsTurn reports whether protocol.WaitForTurn has granted a turn to the transaction of ctx's peer.
+func (q *TurnQueue) HoldsTurn(ctx context.Context, transaction uint64) bool {
+	return q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), transaction}) != nil
+}
+
 func (q *TurnQueue) getHeldTurn(holder writer) *ticket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -306,7 +312,10 @@ func (q *TurnQueue) waitForTurn(ctx context.Context, paths []string, timeout tim
 	}
 	slices.Sort(waiting.paths)
 	waiting.paths = slices.Compact(waiting.paths)
-	q.enqueueTicket(waiting)
+	if isBlocked := q.enqueueTicket(waiting); isBlocked {
+		// The request need not resume, because only one for each path continues at a time.
+		flow.GetTicket(ctx).Suspend()
+	}
 	if !q.scheduler.Wait(ctx, waiting.granted, sched.NoTimeout) {
 		q.releaseTicket(waiting)
 		return nil, ctx.Err()
@@ -315,7 +324,7 @@ func (q *TurnQueue) waitForTurn(ctx context.Context, paths []string, timeout tim
 	return waiting, nil
 }
 
-func (q *TurnQueue) enqueueTicket(waiting *ticket) {
+func (q *TurnQueue) enqueueTicket(waiting *ticket) (isBlocked bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	for _, path := range waiting.paths {
@@ -327,6 +336,7 @@ func (q *TurnQueue) enqueueTicket(waiting *ticket) {
 	if waiting.blockedPathCount == 0 {
 		waiting.granted.Notify()
 	}
+	return waiting.blockedPathCount > 0
 }
 
 // releaseTicket accepts a ticket that waits, has the turn, or has been released.

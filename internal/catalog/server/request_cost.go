@@ -1,0 +1,67 @@
+package server
+
+import (
+	"iter"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// bytesPerCost makes the bound on a queue's cost one on its memory.
+	bytesPerCost = 512
+	// pageCost is that of a read that returns many rows, whose number is not known before it runs.
+	pageCost = 16
+)
+
+// The field numbers of protocol.CommitRequest and protocol.Attempt.
+const (
+	attemptField     protowire.Number = 1
+	operationsField  protowire.Number = 3
+	transactionField protowire.Number = 1
+)
+
+func estimateSizeCost(body []byte) int64 { return 1 + int64(len(body)/bytesPerCost) }
+
+func estimateReadCost(method *rpc.Descriptor, body []byte) int64 {
+	switch method {
+	case protocol.ListDirectory.Descriptor, protocol.ListHistory.Descriptor, protocol.GetRouteTable.Descriptor:
+		return pageCost
+	}
+	return min(estimateSizeCost(body), pageCost)
+}
+
+// summarizeCommit reads an encoded protocol.CommitRequest without allocating, so that a waiting commit takes no more
+// memory than its encoding. It ignores malformed input, which the handler refuses.
+func summarizeCommit(body []byte) (cost int64, transaction uint64) {
+	var operationCount int64
+	for number, value := range scanFields(body) {
+		switch number {
+		case operationsField:
+			operationCount++
+		case attemptField:
+			attempt, _ := protowire.ConsumeBytes(value)
+			for number, value := range scanFields(attempt) {
+				if number == transactionField {
+					transaction, _ = protowire.ConsumeVarint(value)
+				}
+			}
+		}
+	}
+	return max(operationCount, estimateSizeCost(body)), transaction
+}
+
+// scanFields yields each field's number and its encoding after the tag, up to the first malformed one.
+func scanFields(message []byte) iter.Seq2[protowire.Number, []byte] {
+	return func(yield func(protowire.Number, []byte) bool) {
+		for {
+			number, _, size := protowire.ConsumeField(message)
+			if size < 0 || !yield(number, message[protowire.SizeTag(number):size]) {
+				return
+			}
+			message = message[size:]
+		}
+	}
+}
