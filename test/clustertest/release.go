@@ -21,7 +21,7 @@ import (
 // releaseBuilds maps each earlier feature level to the build of the last release that creates clusters at that level.
 var releaseBuilds = map[feature.Level]func() (executable string, err error){
 	feature.Level1: sync.OnceValues(func() (string, error) { return buildCommit("92efd84") }),
-	feature.Level2: sync.OnceValues(func() (string, error) { return buildCommit("fd9302c") }),
+	feature.Level2: sync.OnceValues(func() (string, error) { return buildCommit("0c21937") }),
 }
 
 // buildCommit builds the cowstore binary of a commit in the repository's history.

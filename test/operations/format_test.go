@@ -36,20 +36,21 @@ var (
 
 // archivedCluster is the directory of a cluster that `cowstore init` created.
 type archivedCluster struct {
-	t         *testing.T
-	directory string
+	t            *testing.T
+	directory    string
+	catalogNames []string
 }
 
-// newArchivedCluster waits until no other test process uses archiveHost.
-func newArchivedCluster(t *testing.T) archivedCluster {
-	waitUntil(t, archiveHost+" is free", func() bool {
-		lock, err := net.Listen("tcp", archiveHost+":7399")
+// newArchivedCluster waits until no other test process uses host.
+func newArchivedCluster(t *testing.T, host string, catalogNames ...string) archivedCluster {
+	waitUntil(t, host+" is free", func() bool {
+		lock, err := net.Listen("tcp", host+":7399")
 		if err == nil {
 			t.Cleanup(func() { lock.Close() })
 		}
 		return err == nil
 	})
-	return archivedCluster{t, t.TempDir()}
+	return archivedCluster{t, t.TempDir(), catalogNames}
 }
 
 func (c archivedCluster) newCommand(commandLine string) *exec.Cmd {
@@ -73,7 +74,10 @@ func (c archivedCluster) runWithNodes(use func()) {
 	authority, err := provision.Open(c.directory)
 	require.NoError(c.t, err)
 	defer func() { require.NoError(c.t, authority.RemoveMarkers()) }()
-	commands := []*exec.Cmd{c.newCommand("catalog run --config c1/node.toml")}
+	var commands []*exec.Cmd
+	for _, name := range c.catalogNames {
+		commands = append(commands, c.newCommand("catalog run --config "+name+"/node.toml"))
+	}
 	for _, name := range archiveServerNames {
 		commands = append(commands, c.newCommand("block-server run --config "+name+"/node.toml"))
 	}
@@ -87,7 +91,7 @@ func (c archivedCluster) runWithNodes(use func()) {
 }
 
 func writeArchive(t *testing.T, path string) {
-	c := newArchivedCluster(t)
+	c := newArchivedCluster(t, archiveHost, "c1")
 	metricsFlag := " --metrics-address " + archiveHost + ":0"
 	c.runCommands("init --dir . --insecure --catalog c1=" + archiveHost + ":7400" + metricsFlag +
 		" --set block_size=4KiB --set epoch_interval=200ms --set grace_period=0")
@@ -107,12 +111,14 @@ func writeArchive(t *testing.T, path string) {
 }
 
 func (c archivedCluster) restoreCatalog() {
-	require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, "c1", provision.DataDirectoryName)))
+	for _, name := range c.catalogNames {
+		require.NoError(c.t, os.RemoveAll(filepath.Join(c.directory, name, provision.DataDirectoryName)))
+	}
 	c.runCommands("catalog restore catalog.backup --dir . --force")
 }
 
 func checkArchive(t *testing.T, path string) {
-	c := newArchivedCluster(t)
+	c := newArchivedCluster(t, archiveHost, "c1")
 	runProgram(t, exec.Command("tar", "-C", c.directory, "-xzf", path))
 	c.runWithNodes(func() {
 		gap := string(make([]byte, 2<<20-len(archiveContent)))

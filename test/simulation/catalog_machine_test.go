@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
@@ -13,6 +14,7 @@ import (
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 func openMachine(fileSystem vfs.FS) *state.Machine {
@@ -23,19 +25,19 @@ func openMachine(fileSystem vfs.FS) *state.Machine {
 
 // initializeMachine writes the first state of a cluster that was created at level.
 func initializeMachine(machine *state.Machine, level feature.Level) {
-	log := state.NewLocalLog(machine)
-	if level == feature.Level1 {
-		log = level1Log{log}
-	}
+	log := initialLevelLog{state.NewLocalLog(machine), level}
 	panicOnError(namespace.Initialize(context.Background(), state.NewDatabase(machine, log), getSettings()))
 }
 
-// level1Log keeps a new cluster at feature.Level1.
-type level1Log struct{ state.Log }
+// initialLevelLog keeps a new cluster at level.
+type initialLevelLog struct {
+	state.Log
+	level feature.Level
+}
 
-func (l level1Log) Propose(ctx context.Context, command []byte) (any, error) {
+func (l initialLevelLog) Propose(ctx context.Context, command []byte) (any, error) {
 	if command[0] == commandRaiseLevel {
-		command = command[:1] // An empty request means feature.Level1.
+		command = append(command[:1:1], mustSucceed(proto.Marshal(&protocol.FeatureLevel{Level: l.level.Encode()}))...)
 	}
 	return l.Log.Propose(ctx, command)
 }

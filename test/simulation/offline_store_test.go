@@ -19,7 +19,7 @@ import (
 const lastCopyPath = workDirectory + "/last-copy"
 
 func TestBlockOnOfflineStoresIsLostOnlyOnceTheyAreReplaced(t *testing.T) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		for _, isReplaced := range []bool{false, true} {
 			t.Run(fmt.Sprintf("level=%d/is_replaced=%t", level, isReplaced), func(t *testing.T) {
 				t.Parallel()

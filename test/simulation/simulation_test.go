@@ -93,7 +93,7 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	s.replicasPerStore = pickRandom(s.Random, 4, 4, 8)
 	s.rackCount = pickRandom(s.Random, 1, 3, 4)
 	s.faultDeadline = s.DrawDuration(10*time.Hour, 26*time.Hour)
-	s.initialLevel = pickRandom(s.Random, feature.Level1, feature.Level2, feature.Level2, feature.Level2)
+	s.initialLevel = pickRandom(s.Random, feature.Level2, feature.Level3, feature.Level3, feature.Level3)
 	s.foundingCatalogCount = pickRandom(s.Random, 1, 3, 3, 3)
 	s.maxLogSize = pickRandom(s.Random, 32<<10, 128<<10)
 	s.rejoinTimeout = pickRandom(s.Random, 300*time.Millisecond, 3*time.Second)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const lockTimeout = 3 * time.Second
@@ -107,7 +106,7 @@ func (o *operation) checkLockError(err error) {
 	switch code := errcode.Classify(err); {
 	case code == errcode.LockLost:
 		o.checkError(errcode.LeaseExpired.Errorf("an exclusive lock lapsed: %s", err.Error()))
-	case code == errcode.Locked, code == errcode.UnsupportedVersion && o.initialLevel == feature.Level1:
+	case code == errcode.Locked:
 	default:
 		o.checkError(err)
 	}

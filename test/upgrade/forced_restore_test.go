@@ -19,5 +19,5 @@ func TestForcedRestoreKeepsTheLevelOfTheStores(t *testing.T) {
 	f.waitUntil("the catalog has the level of the stores", func() bool {
 		return !strings.Contains(f.runCommands(current, "status --json"), "upgrade finalize")
 	})
-	f.requireLevel(2)
+	f.requireLevel(3)
 }

@@ -28,7 +28,7 @@ import (
 )
 
 const (
-	previousName   = "v0.1.0"
+	previousName   = "v0.3.0"
 	repositoryRoot = "../.."
 
 	exitFailure  = 1
@@ -43,7 +43,6 @@ type release string
 
 const (
 	previous release = "previous"
-	second   release = "second"
 	current  release = "."
 )
 
@@ -51,7 +50,7 @@ func (r release) getPath(program string) string {
 	return filepath.Join(filepath.Dir(clustertest.Executable), string(r), program)
 }
 
-var releaseCommits = map[release]string{previous: "92efd84", second: "fd9302c"}
+var releaseCommits = map[release]string{previous: "0c21937"}
 
 var buildReleases = sync.OnceValue(func() error {
 	commands := [][]string{{"go", "build", "-buildvcs=false", "-o", current.getPath("faults"), "../faults"}}
@@ -87,21 +86,17 @@ var (
 )
 
 func startFixture(t *testing.T, settings ...string) *fixture {
-	return startFixtureWithRelease(t, previous, settings...)
-}
-
-func startFixtureWithRelease(t *testing.T, program release, settings ...string) *fixture {
 	t.Parallel()
 	require.NoError(t, buildReleases(), "this test requires a clone that has the commits %v", releaseCommits)
 	f := &fixture{t: t, directory: t.TempDir(), releases: map[string]release{}}
 	options := clustertest.NewOptions(settings...)
 	options.BlockServerCount = len(serverNames)
-	clustertest.CreateWithRelease(t, program.getPath("cowstore"), f.directory, options)
-	result := clustertest.RunCommand(t, f.newCommand(program, "dev up --dir ."))
+	clustertest.CreateWithRelease(t, previous.getPath("cowstore"), f.directory, options)
+	result := clustertest.RunCommand(t, f.newCommand(previous, "dev up --dir ."))
 	f.Cluster = clustertest.Open(t, f.directory)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	for _, name := range nodeNames {
-		f.releases[name] = program
+		f.releases[name] = previous
 	}
 	t.Cleanup(f.requireNoDivergence)
 	return f
@@ -236,9 +231,9 @@ type upgradeStatus struct {
 func (f *fixture) requireLevel(expected int) (status upgradeStatus) {
 	f.t.Helper()
 	f.RunJSON(f.t, &status, "upgrade", "status")
-	require.Equal(f.t, []int{expected, 2}, []int{status.Level, status.SupportedLevel})
+	require.Equal(f.t, []int{expected, 3}, []int{status.Level, status.SupportedLevel})
 	require.Len(f.t, status.Nodes, len(nodeNames))
-	names := map[release]string{previous: previousName, second: "v0.2.0", current: feature.GetLocalProgram().Release}
+	names := map[release]string{previous: previousName, current: feature.GetLocalProgram().Release}
 	for _, node := range status.Nodes {
 		require.Equal(f.t, names[f.releases[node.Name]], node.Release, node.Name)
 	}

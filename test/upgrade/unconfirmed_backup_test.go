@@ -10,11 +10,11 @@ import (
 )
 
 func TestUnconfirmedBackupTakesTheHigherLogOfAnEarlierRelease(t *testing.T) {
-	f := startFixtureWithRelease(t, second)
+	f := startFixture(t)
 	f.stopNodes("catalog-1")
-	f.runCommands(second, "mkdir /acknowledged", "dev down --dir .")
+	f.runCommands(previous, "mkdir /acknowledged", "dev down --dir .")
 	f.startProcesses(current, "catalog-1")
-	f.startProcesses(second, "catalog-2")
+	f.startProcesses(previous, "catalog-2")
 	f.waitUntil("both replicas answer", func() bool {
 		return strings.Count(f.Run(t, "catalog", "ls").Stdout, "recovering") == 2
 	})

@@ -19,8 +19,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.electLeader(previous)
 	datasets = append(datasets, f.writeDataset(current, "second"))
 	f.compareReplicas()
-	f.requireLevel(1)
-	f.requireFailure(current, "upgrade finalize", exitConflict, leader+" runs v0.1.0.*block-server-4 runs v0.1.0")
+	f.requireLevel(2)
+	f.requireFailure(current, "upgrade finalize", exitConflict, leader+" runs v0.3.0.*block-server-4 runs v0.3.0")
 
 	f.restartNodes(current, slices.Concat([]string{leader}, serverNames[2:])...)
 	datasets = append(datasets, f.writeDataset(previous, "third"))
@@ -28,44 +28,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The next leader has not heard from the old client yet.
 	leader, _ = f.getLeader()
 	f.restartNodes(current, leader)
-	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.1.0")
-	require.Contains(t, f.requireLevel(1).Clients, struct{ Name, Release string }{"old-client", previousName})
+	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.3.0")
+	require.Contains(t, f.requireLevel(2).Clients, struct{ Name, Release string }{"old-client", previousName})
 
 	stopPreviousLoad()
 	f.runCommands(current, "upgrade finalize --timeout 2m")
-	f.requireLevel(2)
+	f.requireLevel(3)
 	require.NotContains(t, f.runCommands(current, "status --wait --json"), unfinalizedAlert)
 	f.compareReplicas()
 	for _, written := range datasets {
 		written.requireIntact()
 	}
-	stopCurrentLoad()
-	f.runCommands(current, "verify --data")
-}
-
-func TestRollingUpgradeFromSecondReleaseUnderLoad(t *testing.T) {
-	f := startFixtureWithRelease(t, second, "retention=1h")
-	datasets := []*dataset{f.writeDataset(second, "first")}
-	stopOldLoad, stopCurrentLoad := f.startLoad(second, "old-client"), f.startLoad(current, "new-client")
-
-	_, followers := f.getLeader()
-	upgraded := slices.Concat(followers, serverNames[:2])
-	f.restartNodes(current, upgraded...)
-	f.electLeader(current)
-	datasets = append(datasets, f.writeDataset(current, "second"))
-	f.compareReplicas()
-
-	f.restartNodes(second, upgraded...)
-	datasets = append(datasets, f.writeDataset(second, "third"))
-	f.compareReplicas()
-
-	f.restartNodes(current, nodeNames...)
-	f.compareReplicas()
-	f.requireLevel(2)
-	for _, written := range datasets {
-		written.requireIntact()
-	}
-	stopOldLoad()
 	stopCurrentLoad()
 	f.runCommands(current, "verify --data")
 }
@@ -98,7 +71,7 @@ func TestGoingBackUnderLoad(t *testing.T) {
 
 	f.restartNodes(previous, upgraded...)
 	f.compareReplicas()
-	f.requireLevel(1)
+	f.requireLevel(2)
 	stopPreviousLoad()
 	stopCurrentLoad()
 	f.runCommands(previous, "verify --data")
@@ -113,7 +86,7 @@ func TestRemovedServerThatIsDownDoesNotPreventFinalizing(t *testing.T) {
 	f.stopNodes("block-server-3")
 	f.runCommands(current, "server remove block-server-4 --no-wait", "gc run --wait")
 	f.stopNodes("block-server-4")
-	f.requireFailure(current, "upgrade finalize", exitConflict, `level 2: node block-server-3 does not answer [^;]*\n`)
+	f.requireFailure(current, "upgrade finalize", exitConflict, `level 3: node block-server-3 does not answer [^;]*\n`)
 	f.startNodes(current, "block-server-3")
 	f.runCommands(current, "upgrade finalize")
 }
@@ -124,23 +97,23 @@ func TestOfflineUpgradeAndRestore(t *testing.T) {
 	f.runCommands(previous, "catalog backup old.backup", "dev down --dir .")
 	f.startNodes(current, nodeNames...)
 	f.WaitUntilHealthy(t)
-	f.requireLevel(1)
+	f.requireLevel(2)
 	f.runCommands(current, "upgrade finalize", "upgrade finalize", "catalog backup new.backup")
-	f.requireFailure(previous, "ls /", exitFailure, `"admin" at .* runs cowstore v0.1.0.* level 2`)
+	f.requireFailure(previous, "ls /", exitFailure, `"admin" at .* runs cowstore v0.3.0.* level 3`)
 
 	for name, role := range map[string]string{catalogNames[0]: "catalog", serverNames[0]: "block-server"} {
 		f.stopNodes(name)
-		f.requireFailure(previous, role+" run --config "+name+"/node.toml", exitFailure, "format version 2")
+		f.requireFailure(previous, role+" run --config "+name+"/node.toml", exitFailure, "format version 3")
 		f.startNodes(current, name)
 	}
 	written.requireIntact()
 
 	f.eraseDisks(catalogNames...)
-	f.requireFailure(previous, "catalog restore new.backup --dir .", exitFailure, "format version 2")
+	f.requireFailure(previous, "catalog restore new.backup --dir .", exitFailure, "format version 3")
 	f.runCommands(current, "catalog restore old.backup --dir .")
 	f.startNodes(current, catalogNames...)
 	f.WaitUntilHealthy(t)
-	f.requireLevel(2)
+	f.requireLevel(3)
 	written.requireIntact()
 	f.runCommands(current, "verify", "gc resume", "gc run --wait", "verify --data")
 }

@@ -12,12 +12,12 @@ type Level uint32
 const (
 	// Level1 is the level of v0.1.0.
 	Level1 Level = 1
-	// Level2 is the level of v0.2.0.
+	// Level2 is the level of v0.2.0 and v0.3.0.
 	Level2 Level = 2
 	// Level3 is the level of v0.4.0.
 	Level3 Level = 3
 	// SupportedLevel is the highest level of this release, and the level of a new cluster.
-	SupportedLevel = Level2
+	SupportedLevel = Level3
 )
 
 // Decode converts a stored or transmitted level. v0.1.0 has no such field, so 0 means Level1.
