@@ -17,6 +17,8 @@ type WriteAccess struct {
 	// HasQuota means that a commit may add at most RemainingBytes at or below the path.
 	HasQuota       bool
 	RemainingBytes int64
+	// RefusesNewEntry means that a limit on metadata leaves no room for an entry at the path. Only NameLock.Entry has it.
+	RefusesNewEntry bool
 }
 
 // GetWriteAccess returns the client's access to path, which need not exist. It fails with fs.ErrPermission if the
@@ -32,9 +34,10 @@ func (c *Client) GetWriteAccess(ctx context.Context, path string) (WriteAccess, 
 
 func decodeWriteAccess(access *protocol.WriteAccess) WriteAccess {
 	return WriteAccess{
-		IsDenied:       access.GetIsDenied(),
-		HasQuota:       access != nil && access.RemainingBytes != nil,
-		RemainingBytes: int64(min(access.GetRemainingBytes(), math.MaxInt64)),
+		IsDenied:        access.GetIsDenied(),
+		HasQuota:        access != nil && access.RemainingBytes != nil,
+		RemainingBytes:  int64(min(access.GetRemainingBytes(), math.MaxInt64)),
+		RefusesNewEntry: access.GetRefusesNewEntry(),
 	}
 }
 

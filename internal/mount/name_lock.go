@@ -4,6 +4,7 @@ import (
 	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // A new file is only on this mount until its first commit: an empty one would mislead other machines, and stay if the
@@ -43,6 +44,8 @@ func (v *volume) moveNameLock(n, parent *kernelInode, name string, mode cowstore
 		err = syscall.EEXIST
 	case lock.Entry.Type == cowstore.TypeDirectory:
 		err = syscall.EISDIR
+	case lock.Entry.WriteAccess.RefusesNewEntry:
+		err = errcode.QuotaExceeded.Errorf("a quota or user_metadata_limit admits no new entry at %q", lock.Entry.Path)
 	default:
 		n.releaseName()
 		n.nameLock = lock

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -51,4 +52,20 @@ func testQuota(t *testing.T, m *mount) {
 		m.cluster.MustRun(t, "restore", deleted.Path)
 	}
 	require.True(t, strings.HasPrefix(m.getSingleMatch("cache.recovered-*"), string(content[:quota])))
+}
+
+func TestMetadataLimitRefusesTheOpenOfANewFile(t *testing.T) {
+	const entryCount = 16
+	m := startMount(t, startCluster(t, "retention=1h", "user_metadata_limit=4KiB"))
+	for index := range entryCount + 1 {
+		file, err := os.Create(m.getPath(fmt.Sprint(index)))
+		if err != nil {
+			require.ErrorIs(t, err, unix.EDQUOT)
+			require.Len(t, m.findNames("*"), index)
+			m.writeFile("0", "an existing file can still be saved")
+			return
+		}
+		require.NoError(t, file.Close())
+	}
+	t.Fatalf("%d entries were admitted", entryCount+1)
 }

@@ -91,7 +91,20 @@ func LookUpLockedName(
 	}
 	file := summarizeFile(path.String(), cmp.Or(proto.CloneOf(path.file), &protocol.FileInfo{}))
 	file.WriteAccess = findWriteAccess(reader, permissions, path)
+	if path.file == nil && checkNewEntry(reader, GetLiveLease(reader, set.Lease).GetUser(), path) != nil {
+		file.WriteAccess = cmp.Or(file.WriteAccess, &protocol.WriteAccess{})
+		file.WriteAccess.RefusesNewEntry = true
+	}
 	return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader), Revision: reader.Revision()}, nil
+}
+
+// checkNewEntry requires that the limits on metadata admit an entry of user at path.
+func checkNewEntry(reader state.Reader, user string, path *resolvedPath) error {
+	err := checkUserMetadata(reader, user, getUserUsage(reader, user).MetadataBytes+entryOverhead)
+	if err != nil || quotaCount.Get(reader) == 0 {
+		return err
+	}
+	return checkAddition(reader, path.names, usage{metadataBytes: entryOverhead})
 }
 
 // checkLockGrant keeps path out of its error, because the caller has supplied only a number.

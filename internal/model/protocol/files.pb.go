@@ -269,8 +269,10 @@ type WriteAccess struct {
 	IsDenied bool                   `protobuf:"varint,1,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
 	// The bytes that the tightest quota on the path or its ancestors still admits.
 	RemainingBytes *uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3,oneof" json:"remaining_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A limit on metadata would refuse a new entry at the path. Only the grant of a name lock reports it.
+	RefusesNewEntry bool `protobuf:"varint,3,opt,name=refuses_new_entry,json=refusesNewEntry,proto3" json:"refuses_new_entry,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WriteAccess) Reset() {
@@ -315,6 +317,13 @@ func (x *WriteAccess) GetRemainingBytes() uint64 {
 		return *x.RemainingBytes
 	}
 	return 0
+}
+
+func (x *WriteAccess) GetRefusesNewEntry() bool {
+	if x != nil {
+		return x.RefusesNewEntry
+	}
+	return false
 }
 
 type ExtendedAttribute struct {
@@ -813,10 +822,11 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12:\n" +
-	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"l\n" +
+	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"\x98\x01\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
-	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01B\x12\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01\x12*\n" +
+	"\x11refuses_new_entry\x18\x03 \x01(\bR\x0frefusesNewEntryB\x12\n" +
 	"\x10_remaining_bytes\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

@@ -220,6 +220,16 @@ func (m *WriteAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefusesNewEntry {
+		i--
+		if m.RefusesNewEntry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.RemainingBytes != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.RemainingBytes))
 		i--
@@ -737,6 +747,9 @@ func (m *WriteAccess) SizeVT() (n int) {
 	}
 	if m.RemainingBytes != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.RemainingBytes))
+	}
+	if m.RefusesNewEntry {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1454,6 +1467,26 @@ func (m *WriteAccess) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RemainingBytes = &v
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusesNewEntry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RefusesNewEntry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
