@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,17 +22,25 @@ func newBenchCommand(app *application) *cobra.Command {
 	options := bench.Options{
 		Options:       load.Options{Duration: 10 * time.Second},
 		OnLoadStarted: func() { fmt.Fprintln(app.stderr, "load started") },
-		Dial: func(ctx context.Context) (*cowstore.Client, error) {
-			return app.dialClient(ctx, cowstore.WithCacheSize(0))
-		},
 	}
-	var latencyLogPath string
+	var latencyLogPath, usersDirectory string
 	command := &cobra.Command{
 		Use:       "bench WORKLOAD",
 		Short:     "Measure a workload: " + strings.Join(bench.ListWorkloads(), ", "),
 		Args:      cobra.ExactArgs(1),
 		ValidArgs: bench.ListWorkloads(),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			configurations, err := loadBenchConfigs(app, usersDirectory)
+			if err != nil {
+				return err
+			}
+			// Processes with different seeds begin with different users.
+			var clientIndex atomic.Uint64
+			clientIndex.Store(options.Seed * uint64(options.ClientCount))
+			options.Dial = func(ctx context.Context) (*cowstore.Client, error) {
+				configuration := configurations[clientIndex.Add(1)%uint64(len(configurations))]
+				return app.dialWithConfig(ctx, configuration, cowstore.WithCacheSize(0))
+			}
 			options.Workload = arguments[0]
 			report, err := runBench(command.Context(), options, latencyLogPath)
 			if report.DurationSeconds > 0 {
@@ -64,8 +74,41 @@ func newBenchCommand(app *application) *cobra.Command {
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")
 	flags.StringVar(&latencyLogPath, "latency-log", "",
 		"append a CSV line for each operation to `FILE`: end_unix_ms,kind,latency_us,succeeded")
+	flags.StringVar(&usersDirectory, "users", "",
+		"divide the clients among the users whose configuration files are `DIRECTORY`/*.toml")
+	flags.StringVar(&options.ParentDirectory, "parent", "/",
+		"create the workload's directory in `PATH`, on which every user needs a write grant")
+	flags.BoolVar(&options.HasBreakdown, "breakdown", false,
+		"add the time in each kind of call, for the typical operation and the slowest 1%")
+	flags.BoolVar(&options.HasTimeline, "timeline", false, "add the counts and latencies of each second")
 	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	command.AddCommand(newBenchMergeCommand(app))
 	return command
+}
+
+// loadBenchConfigs returns the command's own configuration if usersDirectory is empty.
+func loadBenchConfigs(app *application, usersDirectory string) (configurations []cowstore.Config, err error) {
+	if usersDirectory == "" {
+		configuration, err := app.loadClientConfig()
+		return []cowstore.Config{configuration}, err
+	}
+	entries, err := os.ReadDir(usersDirectory)
+	if err != nil {
+		return nil, newUsageError("--users: %v", err)
+	}
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) == ".toml" {
+			configuration, err := cowstore.LoadConfig(filepath.Join(usersDirectory, entry.Name()))
+			if err != nil {
+				return nil, err
+			}
+			configurations = append(configurations, configuration)
+		}
+	}
+	if len(configurations) == 0 {
+		return nil, newUsageError("--users: directory %q has no *.toml file", usersDirectory)
+	}
+	return configurations, nil
 }
 
 func runBench(ctx context.Context, options bench.Options, latencyLogPath string) (load.Report, error) {
@@ -97,5 +140,5 @@ func printBenchReport(app *application, report load.Report) error {
 	for _, sample := range report.ErrorSamples {
 		rows = append(rows, []string{"failure", sample})
 	}
-	return app.printTable(report, rows)
+	return printBenchTables(app, report, rows, report.Details)
 }

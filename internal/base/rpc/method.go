@@ -121,7 +121,7 @@ func (m Method[Request, Response]) CallWithPayload(
 	if err := checkBody(m.Descriptor, body, err); err != nil {
 		return nil, nil, err
 	}
-	ctx, endCall := beginObservedCall(ctx, m.Descriptor, request)
+	ctx, endCall := BeginObservedCall(ctx, m.Name)
 	reply, err := caller.Call(ctx, address, m.Descriptor, body, payload)
 	endCall(err)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"slices"
 	"time"
 
@@ -33,6 +34,8 @@ type Options struct {
 	Aged bool
 	// SharedPath makes farm read this file, which is created if it is absent and never removed.
 	SharedPath string
+	// ParentDirectory contains the workload's directory. The default is the root.
+	ParentDirectory string
 	// KeepFiles leaves the workload's directory in the cluster.
 	KeepFiles bool
 	// StartTime is the earliest start of the timed part.
@@ -86,7 +89,7 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	if options.RatePath != "" && options.Rate == 0 {
 		return report, errcode.InvalidArgument.Errorf("rate-file=%q needs a positive rate as its maximum", options.RatePath)
 	}
-	current := &run{Options: options, directory: "/bench-" + rand.Text()[:10]}
+	current := &run{Options: options, directory: path.Join("/", options.ParentDirectory, "bench-"+rand.Text()[:10])}
 	defer current.closeClients()
 	if err := current.dialClients(ctx); err != nil {
 		return report, err

@@ -51,12 +51,13 @@ func (v *openVersion) releaseReference() {
 
 // readBlock reads and verifies a block. Under overload, commits wait for seconds in their uploads, which must not count
 // as the latency of reads. A comparison that depends on them is therefore deferred, and uses a checksum.
-func (v *openVersion) readBlock(worker *load.Worker, offset, blockSize int64) (int64, error) {
+func (v *openVersion) readBlock(ctx context.Context, worker *load.Worker, offset, blockSize int64) (int64, error) {
+	reader := v.reader.WithContext(ctx)
 	if v.content != nil {
-		return verifyBlock(v.reader, v.content, offset, blockSize)
+		return verifyBlock(reader, v.content, offset, blockSize)
 	}
 	actual, expected := crc32.NewIEEE(), crc32.NewIEEE()
-	byteCount, readError := v.reader.WriteRangeTo(actual, offset, blockSize)
+	byteCount, readError := reader.WriteRangeTo(actual, offset, blockSize)
 	worker.DeferredCheck = func() error {
 		content, err := v.getContent()
 		if err != nil || readError != nil {

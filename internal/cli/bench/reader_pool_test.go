@@ -42,7 +42,7 @@ func TestReadMustIncludeAnEarlierCommitThatHasNotReturned(t *testing.T) {
 					return 0, err
 				}
 				defer opened.releaseReference()
-				return opened.readBlock(worker, 0, size)
+				return opened.readBlock(ctx, worker, 0, size)
 			}
 			report := load.Run(t.Context(), load.Workload{Read: readBlock, BurstSize: 1}, load.Options{})
 			time.Sleep(responseDelay)

@@ -50,7 +50,7 @@ func (s *studio) readBlock(ctx context.Context, worker *load.Worker) (int64, err
 			return 0, err
 		}
 		defer opened.releaseReference()
-		return opened.readBlock(worker, s.pickBlockOffset(worker, opened.reader.Size()), s.blockSize)
+		return opened.readBlock(ctx, worker, s.pickBlockOffset(worker, opened.reader.Size()), s.blockSize)
 	})
 }
 

@@ -33,9 +33,9 @@ func prepareMix(ctx context.Context, r *run) (load.Workload, error) {
 		readers[index], err = r.clients[index/len(files)].Open(ctx, files[index%len(files)].path)
 		return err
 	})
-	read := func(_ context.Context, worker *load.Worker) (int64, error) {
+	read := func(ctx context.Context, worker *load.Worker) (int64, error) {
 		index := worker.PickPopular(len(files))
-		reader := readers[r.getClientIndex(worker)*len(files)+index]
+		reader := readers[r.getClientIndex(worker)*len(files)+index].WithContext(ctx)
 		return verifyBlock(reader, files[index].content, r.pickBlockOffset(worker, r.FileSize), r.blockSize)
 	}
 	return load.Workload{Publish: newPublishOperation(r, files), Read: read}, err

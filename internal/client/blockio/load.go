@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/lru"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
@@ -38,7 +39,13 @@ func (l *Load) Wait(ctx context.Context) ([]byte, error) {
 	select {
 	case <-l.done:
 	default:
-		if err := l.download.waitWithHedging(ctx, l.done); err != nil {
+		kind := "get-data"
+		if l.download.isNode {
+			kind = "get-node"
+		}
+		ctx, endCall := rpc.BeginObservedCall(ctx, kind)
+		err := l.download.waitWithHedging(ctx, l.done)
+		if endCall(err); err != nil {
 			return nil, err
 		}
 	}

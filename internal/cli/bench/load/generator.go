@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
@@ -65,7 +66,10 @@ type Options struct {
 	Seed        uint64
 	// LatencyLog, if not nil, gets a CSV line for each operation: the Unix time of its end in milliseconds, its kind, its
 	// latency in microseconds, and whether it succeeded. Unlike percentiles, the logs of many processes can be combined.
+	// With HasBreakdown, the line continues with each kind of call and the fields of its CallTotals.
 	LatencyLog io.Writer
+	// HasTimeline and HasBreakdown select the Details of the Report.
+	HasTimeline, HasBreakdown bool
 }
 
 // CountWorkers returns the bound on Worker.Index.
@@ -89,7 +93,7 @@ func Run(ctx context.Context, workload Workload, options Options) Report {
 	g := &generator{
 		options:    options,
 		operations: [...]Operation{workload.Publish, workload.Read},
-		recorder:   newRecorder(options.LatencyLog),
+		recorder:   newRecorder(options),
 	}
 	g.end = g.recorder.start.Add(options.Duration)
 	switch {
@@ -148,7 +152,7 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 		if rates.path != "" {
 			currentRate, isPresent, err := rates.getRate()
 			if err != nil {
-				g.recorder.recordOperation(kind, scheduled, 0, err)
+				g.recorder.recordOperation(kind, scheduled, 0, nil, err)
 			}
 			if !isPresent {
 				return
@@ -166,14 +170,19 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 			})
 		default:
 			// Waiting for the recorder's mutex here would delay every later arrival.
-			g.tasks.Go(func() { g.recorder.recordOperation(kind, scheduled, 0, errBacklog) })
+			g.tasks.Go(func() { g.recorder.recordOperation(kind, scheduled, 0, nil, errBacklog) })
 		}
 	}
 }
 
 func (g *generator) runOperation(ctx context.Context, kind operationKind, worker *Worker, scheduled time.Time) {
+	var timer *callTimer
+	if g.options.HasBreakdown {
+		timer = startCallTimer(scheduled)
+		ctx = rpc.WithCallObserver(ctx, timer)
+	}
 	byteCount, err := g.operations[kind](ctx, worker)
-	g.recorder.recordOperation(kind, scheduled, byteCount, err)
+	g.recorder.recordOperation(kind, scheduled, byteCount, timer.stop(), err)
 	if check := worker.DeferredCheck; check != nil {
 		worker.DeferredCheck = nil
 		g.tasks.Go(func() {

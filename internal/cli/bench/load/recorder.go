@@ -2,7 +2,6 @@ package load
 
 import (
 	"errors"
-	"fmt"
 	"io"
 	"sync"
 	"time"
@@ -44,6 +43,7 @@ type Report struct {
 	ErrorP99Milliseconds float64 `json:"error_p99_ms,omitempty"`
 	// PublishesBySecond counts the successful commits in each second of the run.
 	PublishesBySecond []int `json:"publishes_by_second,omitempty"`
+	Details
 }
 
 // AddFailure counts err as a wrong answer or as an error.
@@ -75,9 +75,10 @@ type recorder struct {
 	report         Report
 }
 
-func newRecorder(latencyLog io.Writer) *recorder {
+func newRecorder(options Options) *recorder {
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, maximumLatency.Microseconds(), 3) }
-	r := &recorder{start: time.Now(), latencyLog: latencyLog, errorLatencies: newHistogram()}
+	r := &recorder{start: time.Now(), latencyLog: options.LatencyLog, errorLatencies: newHistogram()}
+	r.report.Details = NewDetails(options.HasTimeline, options.HasBreakdown)
 	r.initialSentBytes = transport.ClientTraffic.SentBytes.Load()
 	r.initialReceivedBytes = transport.ClientTraffic.ReceivedBytes.Load()
 	for kind := range r.latencies {
@@ -86,13 +87,15 @@ func newRecorder(latencyLog io.Writer) *recorder {
 	return r
 }
 
-func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byteCount int64, err error) {
-	latency := min(time.Since(scheduled), maximumLatency)
+func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byteCount int64, calls Calls, err error) {
+	end := time.Now()
+	latency := min(end.Sub(scheduled), maximumLatency)
+	operation := LoggedOperation{end, kindNames[kind], latency, err == nil, calls}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.report.AddOperation(operation)
 	if r.latencyLog != nil {
-		r.logLines = fmt.Appendf(r.logLines, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind],
-			latency.Microseconds(), err == nil)
+		r.logLines = operation.appendLine(r.logLines)
 		if time.Since(r.logFlushTime) >= logFlushInterval {
 			r.flushLatencyLog()
 		}
@@ -138,6 +141,7 @@ func (r *recorder) buildReport(hasPublishes bool) Report {
 		return float64(latencies.ValueAtQuantile(percentile)) / 1000
 	}
 	report := r.report
+	report.UpdateMeans()
 	report.DurationSeconds = elapsed.Seconds()
 	report.PublishesPerSecond = float64(r.latencies[kindPublish].TotalCount()) / elapsed.Seconds()
 	report.ReadsPerSecond = float64(r.latencies[kindRead].TotalCount()) / elapsed.Seconds()
