@@ -25,7 +25,7 @@ install -D -m 644 -t "$staging/lib/systemd/system" deploy/systemd/*@.service
 install -D -m 644 -t "$staging/lib/systemd/user" deploy/systemd/cowstore-mount.service
 install -D -m 644 deploy/systemd/sysusers.conf "$staging/lib/sysusers.d/cowstore.conf"
 install -D -m 644 -t "$staging/share/cowstore" deploy/prometheus/alerts.yml deploy/grafana/dashboard.json
-install -D -m 644 -t "$staging/share/doc/cowstore" README.md CHANGELOG.md LICENSE
+install -D -m 644 -t "$staging/share/doc/cowstore" README.md KNOWN_ISSUES.md CHANGELOG.md LICENSE
 cp -r --no-preserve=mode docs "$staging/share/doc/cowstore"
 
 cd "$output_directory"

@@ -1,6 +1,6 @@
 # mount-33: A lock after `O_TRUNC` no longer finds the file empty
 
-Status: open
+Status: closed. The change is deliberate, and the changelog records it. Its script is in commit 0c21937.
 
 The lead, a model, reported it. v0.2.0 documented that a lock on the whole file, requested within 1 s of `O_TRUNC`, finds
 the file empty (promise L6). Since the change for [recorded-4](bug-recorded-4-truncation-before-lock.md), it finds what

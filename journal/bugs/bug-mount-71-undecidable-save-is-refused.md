@@ -1,6 +1,6 @@
 # mount-71: Beside replicas of v0.1.0, a save by rename gets a false conflict
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 A developer, a model, chose this as the cost of the fix of [mount-20](bug-mount-20-save-with-backup.md). It breaks M18, and loses nothing.
 

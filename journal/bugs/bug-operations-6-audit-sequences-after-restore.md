@@ -1,6 +1,6 @@
 # operations-6: After a restore, the documented audit export silently misses records
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 Found by the operations tester, a model. A restore skipped every counter but the audit log's, so `audit --after` took new records for exported ones.
 

@@ -1,6 +1,6 @@
 # promises-10: documented programs stop working
 
-Status: open
+Status: closed. The change is deliberate, and the changelog records it. Its script is in commit 0c21937.
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks U8, and with it PY2, PY10 and CL6. The script has three cases: `put --force -` from `subprocess.DEVNULL`, a thread's write

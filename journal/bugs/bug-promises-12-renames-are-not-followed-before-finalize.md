@@ -1,6 +1,6 @@
 # promises-12: renames are not followed before `upgrade finalize`
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks M20, which had no exception for level 1. 4 s after the renames, an `open` in the working directory gave `ESTALE`, `getcwd` gave

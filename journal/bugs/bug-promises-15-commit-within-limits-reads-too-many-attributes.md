@@ -1,6 +1,6 @@
 # promises-15: a commit within the earlier limits is refused
 
-Status: open
+Status: closed. The change is deliberate, and the changelog records it. Its script is in commit 0c21937.
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks LM3 and U8: 2,500 forced clones of a file with 1,000 attributes were refused.

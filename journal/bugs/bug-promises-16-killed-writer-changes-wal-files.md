@@ -1,6 +1,6 @@
 # promises-16: a killed writer changes the files of a WAL database
 
-Status: open
+Status: closed. The change is deliberate, and the changelog records it. Its script is in commit 0c21937.
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks M5: `NAME-wal` had the killed process's unsynced writes. The database passed its integrity check, and had only the committed row.

@@ -1,6 +1,6 @@
 # recorded-1: While a node runs v0.1.0, old disks, a replaced machine or a disk lost during `catalog remove` lose commits
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 Collected from the journal by a model.
 Recorded in the project's journal and documents. A new leader now refuses `catalog add` and `catalog remove` while a running

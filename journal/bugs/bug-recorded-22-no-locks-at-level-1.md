@@ -1,6 +1,6 @@
 # recorded-22: Before `upgrade finalize`, locks and `O_EXCL` exclude no other mount
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 Recorded in docs/locks.md by a developer, a model.
 

@@ -27,3 +27,5 @@ also not atomic with the proposal, so a first try that commits between them is n
 **Test.** `test/bugs/testdata/rollouts/earlier_leader_applies_resent_grant.sh`
 
 A new tester, a model, made 4,739 alternating changes across 78 kills of the leader, also beside replicas of both earlier releases; each exited 0, and no later read contradicted one.
+
+Its script needed a running cluster of v0.1.0, and is in commit 0c21937.

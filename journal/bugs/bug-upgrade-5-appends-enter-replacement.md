@@ -1,6 +1,6 @@
 # upgrade-5: Before `upgrade finalize`, appends to a replaced file go into the replacement
 
-Status: open
+Status: closed. It needs feature level 1, at which v0.4.0 does not run. Its script is in commit 0c21937.
 
 Found by the upgrade tester, a model.
 

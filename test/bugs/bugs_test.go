@@ -18,7 +18,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -38,19 +37,19 @@ var (
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-// readKnownIssues maps the ID of each bug in the README to the script that it links to.
+// readKnownIssues maps the ID of each bug in KNOWN_ISSUES.md to the script that it links to.
 func readKnownIssues(t *testing.T) map[string]string {
-	readme, err := os.ReadFile(filepath.Join(repositoryRoot, "README.md"))
+	document, err := os.ReadFile(filepath.Join(repositoryRoot, "KNOWN_ISSUES.md"))
 	require.NoError(t, err)
 	scriptPaths := map[string]string{}
-	for _, match := range knownIssuePattern.FindAllStringSubmatch(string(readme), -1) {
+	for _, match := range knownIssuePattern.FindAllStringSubmatch(string(document), -1) {
 		require.NotContains(t, scriptPaths, match[1])
 		scriptPaths[match[1]] = match[2]
 	}
 	return scriptPaths
 }
 
-func TestReadmeListsEveryScript(t *testing.T) {
+func TestKnownIssuesListEveryScript(t *testing.T) {
 	listed, executable := map[string]bool{}, map[string]bool{}
 	for _, scriptPath := range readKnownIssues(t) {
 		listed[scriptPath] = true
@@ -71,17 +70,15 @@ func TestOpenBugs(t *testing.T) {
 		t.Skip("the scripts require root, for mounts and network namespaces")
 	}
 	clustertest.RequirePrograms(t, "fusermount3", "getfattr", "ip", "jq", "mkfs.xfs", "nft", "sqlite3", "strace")
-	releaseExecutable, err := clustertest.BuildRelease(feature.Level1)
-	require.NoError(t, err)
 	// Scripts share the machine, unless their setup has timed out that way.
 	var machine sync.RWMutex
 	for id, scriptPath := range readKnownIssues(t) {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
-			bugReport, err := runScript(t, scriptPath, releaseExecutable, machine.RLocker())
+			bugReport, err := runScript(t, scriptPath, machine.RLocker())
 			if err != nil {
 				t.Logf("running the script alone after: %v", err)
-				bugReport, err = runScript(t, scriptPath, releaseExecutable, &machine)
+				bugReport, err = runScript(t, scriptPath, &machine)
 			}
 			require.NoError(t, err)
 			if bugReport == "" {
@@ -94,7 +91,7 @@ func TestOpenBugs(t *testing.T) {
 }
 
 // runScript returns the script's description of the bug, or "" if the promise held.
-func runScript(t *testing.T, scriptPath, releaseExecutable string, machine sync.Locker) (bugReport string, err error) {
+func runScript(t *testing.T, scriptPath string, machine sync.Locker) (bugReport string, err error) {
 	machine.Lock()
 	defer machine.Unlock()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
@@ -102,8 +99,7 @@ func runScript(t *testing.T, scriptPath, releaseExecutable string, machine sync.
 	var output strings.Builder
 	command := exec.CommandContext(ctx, "unshare", "--net", "--mount", "sh", "-c", namespaceCommand, scriptPath)
 	command.Dir, command.Stdout, command.Stderr = repositoryRoot, &output, &output
-	command.Env = append(command.Environ(),
-		"COWSTORE_BINARY="+clustertest.Executable, "COWSTORE_RELEASE_BINARY="+releaseExecutable)
+	command.Env = append(command.Environ(), "COWSTORE_BINARY="+clustertest.Executable)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = cleanupTimeout
 	err = command.Run()

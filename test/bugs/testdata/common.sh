@@ -3,7 +3,7 @@
 #
 # Exit status: 0 if the promise held, 1 if the bug showed, 2 if the script could not set up its case.
 # With --control, a script leaves out its trigger, and must exit 0.
-# COWSTORE_BINARY and COWSTORE_RELEASE_BINARY (v0.1.0) name executables to use instead of builds.
+# COWSTORE_BINARY names an executable to use instead of a build.
 script_directory=$(dirname "$(realpath "$0")")
 repository=$(git rev-parse --show-toplevel) && [ -d "$repository/cmd/cowstore" ] || { echo "run this from a cowstore checkout"; exit 2; }
 work_directory=$(mktemp -d)
@@ -32,13 +32,6 @@ build_client() {
   (cd "$repository" && CGO_ENABLED=0 go build -overlay "$work_directory/overlay.json" -o "$work_directory/bin/$2" "./cmd/$2") || report_setup_error "cannot build $1"
 }
 
-# build_release provides v0.1.0 as the command cowstore-v0.1.0.
-build_release() {
-  if [ -n "${COWSTORE_RELEASE_BINARY:-}" ]; then ln -s "$COWSTORE_RELEASE_BINARY" "$work_directory/bin/cowstore-v0.1.0"; return; fi
-  mkdir "$work_directory/release" && git -C "$repository" archive 92efd84 | tar -x -C "$work_directory/release" &&
-    (cd "$work_directory/release" && CGO_ENABLED=0 go build -o "$work_directory/bin/cowstore-v0.1.0" ./cmd/cowstore) || report_setup_error "cannot build v0.1.0"
-}
-
 # reserve_addresses keeps other clusters from allocating a stopped node's ports. `tail` holds the sockets until the script exits.
 reserve_addresses() {
   PYTHONPATH=$repository/python:$repository/python/tests /usr/bin/python3 -c 'import subprocess, support, sys
@@ -46,10 +39,10 @@ subprocess.Popen(sys.argv[2:], cwd="/", pass_fds=support.Cluster(sys.argv[1]).re
     "$work_directory/cluster" tail --pid=$$ -f /dev/null </dev/null >/dev/null 2>&1
 }
 
-# start_cluster passes its arguments to `dev up`, after short timers. $cluster_command selects the release.
+# start_cluster passes its arguments to `dev up`, after short timers.
 start_cluster() {
   add_cleanup "cowstore dev down --dir '$work_directory/cluster'"
-  "${cluster_command:-cowstore}" dev up --dir "$work_directory/cluster" --block-servers 4 --set block_size=64KiB --set epoch_interval=200ms \
+  cowstore dev up --dir "$work_directory/cluster" --block-servers 4 --set block_size=64KiB --set epoch_interval=200ms \
     --set lease_ttl=10s --set retention=2s --set grace_period=1s --set cycle_interval=1s "$@" >/dev/null || report_setup_error "dev up failed"
   reserve_addresses || report_setup_error "cannot reserve the ports of the nodes"
 }

@@ -12,11 +12,11 @@ deploy_node() {
   tar -C studio -c "$2" | tar -C "machines/$3" -x && rm -r "studio/$2"
 }
 
-# start_machines INDEX... runs their nodes with $cluster_command.
+# start_machines INDEX... runs their nodes.
 start_machines() {
   local index
   for index; do
-    "${cluster_command:-cowstore}" "${role_by_index[$index]}" run --config "machines/$index/${name_by_index[$index]}/node.toml" >>"machines/$index.log" 2>&1 &
+    cowstore "${role_by_index[$index]}" run --config "machines/$index/${name_by_index[$index]}/node.toml" >>"machines/$index.log" 2>&1 &
     pid_by_index[$index]=$!
   done
 }
@@ -32,7 +32,7 @@ remove_markers() { rm -rf "/dev/shm/cowstore-${cluster_id:?}"; }
 
 # add_block_server NAME INDEX issues, deploys and starts a block server.
 add_block_server() {
-  "${cluster_command:-cowstore}" init block-server "$1" --dir studio --address "$subnet.$2:7410" --metrics-address "$subnet.$2:9410" \
+  cowstore init block-server "$1" --dir studio --address "$subnet.$2:7410" --metrics-address "$subnet.$2:9410" \
     --rack "rack$2" --store "$work_directory/machines/$2/disk=1GiB" >/dev/null && deploy_node block-server "$1" "$2" && start_machines "$2"
 }
 
@@ -40,7 +40,7 @@ add_block_server() {
 deploy_cluster() {
   local index catalog_flags=()
   for index in 1 2 3; do catalog_flags+=(--catalog "c$index=$subnet.$index:27400"); done
-  cluster_id=$("${cluster_command:-cowstore}" init --json --dir studio --metrics-address 127.0.0.1:0 "${catalog_flags[@]}" "${timer_flags[@]}" "$@" | jq -er .cluster_id) ||
+  cluster_id=$(cowstore init --json --dir studio --metrics-address 127.0.0.1:0 "${catalog_flags[@]}" "${timer_flags[@]}" "$@" | jq -er .cluster_id) ||
     report_setup_error "init failed"
   add_cleanup "kill_machines; remove_markers"
   for index in 1 2 3; do deploy_node catalog "c$index" "$index" && start_machines "$index"; done
