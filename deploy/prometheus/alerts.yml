@@ -25,6 +25,14 @@ groups:
         annotations:
           summary: Uploads are refused because of {{ $labels.alert }}. `cowstore status` shows the remedy.
 
+      # This covers every cause that no other rule names. The delay outlasts the restart of a machine.
+      - alert: CowstoreUnhealthy
+        expr: max(cowstore_cluster_healthy) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has been unhealthy for 15 minutes. `cowstore status` shows the cause and the remedy.
+
       - alert: CowstoreNodeDown
         expr: max by (name, role) (cowstore_cluster_node_up) == 0
         for: 5m

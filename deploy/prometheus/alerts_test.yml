@@ -40,6 +40,20 @@ tests:
             exp_annotations:
               summary: Uploads are refused because of cluster_full. `cowstore status` shows the remedy.
 
+  # A short outage is silent, and a change of leader does not restart the delay.
+  - interval: 1m
+    input_series:
+      - {series: 'cowstore_cluster_healthy{instance="c1"}', values: '0x10 1 0x7 stale'}
+      - {series: 'cowstore_cluster_healthy{instance="c2"}', values: '_x20 0x10'}
+    alert_rule_test:
+      - {alertname: CowstoreUnhealthy, eval_time: 26m}
+      - alertname: CowstoreUnhealthy
+        eval_time: 27m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The cluster has been unhealthy for 15 minutes. `cowstore status` shows the cause and the remedy.
+
   - interval: 1m
     input_series:
       - {series: 'cowstore_cluster_node_up{instance="c1", name="b1", role="block-server"}', values: '1 0 1 0 0 stale'}

@@ -52,8 +52,8 @@ func TestOutageAfterAChangeIsNoRefusal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		app, catalog := new(application), catalogclient.New(sched.System, new(failingCatalog), []string{"a"}, time.Second)
 		for _, expected := range []int{exitFailure, exitRefused} {
-			err := app.setServerState(t.Context(), &connection.Connection{Catalog: catalog}, "b1",
-				protocol.ServerState_SERVER_STATE_REMOVED, true)
+			err := app.setServerState(t.Context(), &connection.Connection{Catalog: catalog},
+				&protocol.SetServerStateRequest{Name: "b1", State: protocol.ServerState_SERVER_STATE_REMOVED}, true)
 			require.Error(t, err)
 			require.Equal(t, expected, classifyFailure(t.Context(), newServerRemoveCommand(app), err).exitCode)
 		}

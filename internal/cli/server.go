@@ -43,7 +43,7 @@ type serverReport struct {
 	UsedBytes             int64    `json:"used_bytes"`
 	CapacityBytes         int64    `json:"capacity_bytes"`
 
-	incompleteMoveCount, unreadableMoveCount int64
+	incompleteMoveCount, unreadableMoveCount, drainShortfallBytes, lastCopyCount int64
 }
 
 func newServerCommand(app *application) *cobra.Command {
@@ -82,13 +82,14 @@ func newServerDrainCommand(app *application) *cobra.Command {
 		Use:   "drain NAME",
 		Short: "Move a block server's data to the other servers",
 		Long: "Move a block server's data to the other servers, and wait until it has none.\nInterrupting the command " +
-			"does not stop the move.",
+			"does not stop the move.\nIt exits 4 if the data does not fit beside the space that uploads need.",
 		Args: cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			request := &protocol.SetServerStateRequest{Name: arguments[0], State: protocol.ServerState_SERVER_STATE_DRAINING}
 			if cancel {
-				return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_ACTIVE, false)
+				request.State = protocol.ServerState_SERVER_STATE_ACTIVE
 			}
-			return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_DRAINING, !noWait)
+			return app.setServerState(ctx, cluster, request, !noWait && !cancel)
 		}),
 	}
 	command.Flags().BoolVar(&cancel, "cancel", false, "make a draining or removed server active again")
@@ -97,30 +98,32 @@ func newServerDrainCommand(app *application) *cobra.Command {
 }
 
 func newServerRemoveCommand(app *application) *cobra.Command {
-	var noWait bool
+	var force, noWait bool
 	command := &cobra.Command{
 		Use:   "remove NAME",
 		Short: "Take a block server out of the cluster",
 		Long: "Take a block server out of the cluster. A running server is drained first.\n" +
-			"The disks of a server that is down are declared lost, so their blocks are copied from the other replicas at once.",
+			"The disks of a server that is down are declared lost, so their blocks are copied from other replicas at once.\n" +
+			"It exits 4 if such a server may have the last copy of a block, or if a running one's data does not fit.",
 		Args: cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-			return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_REMOVED, !noWait)
+			return app.setServerState(ctx, cluster, &protocol.SetServerStateRequest{
+				Name: arguments[0], State: protocol.ServerState_SERVER_STATE_REMOVED, Force: force,
+			}, !noWait)
 		}),
 	}
+	command.Flags().BoolVar(&force, "force", false, "skip those checks, and give up the last copies that it has")
 	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
 	return command
 }
 
 func (a *application) setServerState(
-	ctx context.Context, cluster *connection.Connection, name string, state protocol.ServerState, shouldWait bool,
+	ctx context.Context, cluster *connection.Connection, request *protocol.SetServerStateRequest, shouldWait bool,
 ) error {
-	_, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
-		Name: name, State: state,
-	})
-	if err != nil {
+	if _, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetServerState, request); err != nil {
 		return err
 	}
+	name, state := request.Name, request.State
 	result := map[string]string{"name": name, "state": formatServerState(state)}
 	if !shouldWait {
 		return a.printMessage(result, "%s is %s", name, formatServerState(state))
@@ -168,15 +171,24 @@ func (s *drainStall) recordPoll(cause error) error {
 	return nil
 }
 
-// checkDrainCanEnd returns an error if only unreadable blocks keep the remaining partitions on the server.
+// checkDrainCanEnd returns an error if the remaining partitions cannot leave the server without the operator.
 func checkDrainCanEnd(servers []serverReport, name string) error {
-	for _, server := range servers {
-		if count := server.unreadableMoveCount; server.Name == name && server.Up && count > 0 &&
-			count == countUndrainedReplicas(servers, name) {
-			return fmt.Errorf("block server %q keeps %d partitions because they have blocks of which no copy is readable: "+
-				"`cowstore verify` names the files; the drain ends once those are readable or freed, or "+
-				"stop the server and remove it to give them up", name, count)
-		}
+	index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
+	if index < 0 {
+		return nil
+	}
+	switch server := servers[index]; {
+	case server.Up && server.unreadableMoveCount > 0 &&
+		server.unreadableMoveCount == countUndrainedReplicas(servers, name):
+		return fmt.Errorf("block server %q keeps %d partitions because they have blocks of which no copy is readable: "+
+			"`cowstore verify` names the files; the drain ends once those are readable or freed, or "+
+			"stop the server and remove it with --force to give them up", name, server.unreadableMoveCount)
+	case server.drainShortfallBytes > 0 && server.FormerReplicaCount == 0:
+		return fmt.Errorf("%s of block server %q do not fit on the other servers: the drain continues once there is space",
+			units.FormatSize(server.drainShortfallBytes), name)
+	case server.lastCopyCount > 0:
+		return fmt.Errorf("block server %q has stopped, and may have the last copies of blocks in %d partitions: "+
+			"start it, or remove it with --force to give them up", name, server.lastCopyCount)
 	}
 	return nil
 }
@@ -218,7 +230,8 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
 			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
 			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes, incompleteMoveCount: server.IncompleteMoveCount,
-			unreadableMoveCount: server.UnreadableMoveCount,
+			unreadableMoveCount: server.UnreadableMoveCount, drainShortfallBytes: server.DrainShortfallBytes,
+			lastCopyCount: server.LastCopyCount,
 		})
 	}
 	return reports, err

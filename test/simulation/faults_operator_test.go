@@ -45,7 +45,8 @@ func repeatCommand[Request, Response any](s *simulation, method rpc.Method[Reque
 }
 
 func (f *fault) setServerState(server *blockServer, state protocol.ServerState) {
-	repeatCommand(f.simulation, protocol.SetServerState, &protocol.SetServerStateRequest{Name: server.name, State: state})
+	repeatCommand(f.simulation, protocol.SetServerState,
+		&protocol.SetServerStateRequest{Name: server.name, State: state, Force: true})
 }
 
 // retireServer drains a server, while other faults may affect it. If the server is removed and becomes empty, it is

@@ -185,6 +185,13 @@ func (c *cluster) setServerState(s *server, serverState protocol.ServerState) er
 	return err
 }
 
+func (c *cluster) forceRemoval(s *server) {
+	_, err := catalogclient.Call(c.t.Context(), c.catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+		Name: s.Address, State: protocol.ServerState_SERVER_STATE_REMOVED, Force: true,
+	})
+	require.NoError(c.t, err)
+}
+
 func (c *cluster) drainServer(s *server) {
 	require.NoError(c.t, c.setServerState(s, protocol.ServerState_SERVER_STATE_DRAINING))
 }

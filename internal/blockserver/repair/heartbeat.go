@@ -166,6 +166,9 @@ func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 	}
 	usage := localStore.Usage()
 	result.CapacityBytes, result.UsedBytes, result.FreeBytes = usage.CapacityBytes, usage.AllocatedBytes, usage.FreeBytes
+	if usage.IsFull {
+		result.FreeBytes = 0
+	}
 	result.PutLatency, result.MinPutLatency = localStore.putLatency.takeReport()
 	result.Device = usage.Device
 	return result

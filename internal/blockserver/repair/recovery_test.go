@@ -312,7 +312,8 @@ func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
 		// The class depends on whether the store has joined the partition. A client retries after either.
 		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.StaleRoute}, getErrorClass())
 
-		require.NoError(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED))
+		require.ErrorIs(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED), errcode.Conflict)
+		c.forceRemoval(removed)
 		// The replica joined without a source (IsUnaudited), so it must not answer NotFound: an offline disk may
 		// hold the block.
 		require.Equal(t, errcode.Unavailable, getErrorClass())

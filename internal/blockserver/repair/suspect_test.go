@@ -84,7 +84,7 @@ func TestPartitionIsNoLongerLostOnceAnUnlistedCopyIsReported(t *testing.T) {
 		}
 		c.stop(holders...)
 		for _, holder := range holders {
-			require.NoError(t, c.setServerState(holder, protocol.ServerState_SERVER_STATE_REMOVED))
+			c.forceRemoval(holder)
 		}
 		c.waitForAlert("partitions_lost")
 		c.start(holders[0])

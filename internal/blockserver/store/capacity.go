@@ -75,6 +75,8 @@ type Usage struct {
 	Device string
 	// FreeBytes is what puts may still use, given the capacity, the reserve and the file system's free space.
 	FreeBytes int64
+	// IsFull means that the latest put that was refused for lack of space would be refused again.
+	IsFull bool
 	// LiveBytes is the total length of the BlockCount blocks that the store holds.
 	LiveBytes, BlockCount, MissingCount int64
 }
@@ -93,6 +95,9 @@ func (t *tables) Usage() Usage {
 		AllocatedBytes: t.totals.countAllocatedBytes(),
 		FreeBytes:      t.countFreeBytes(writePut, availableBytes),
 	}
+	if usage.IsFull = usage.FreeBytes < t.refusedPutSize; !usage.IsFull {
+		t.refusedPutSize = 0
+	}
 	for _, r := range t.replicas {
 		replica := t.describeReplica(r)
 		usage.LiveBytes += replica.LiveBytes
@@ -108,14 +113,19 @@ func (l *writeLog) CheckPutSpace(size int64) error {
 	l.tables.mutex.Lock()
 	defer l.tables.mutex.Unlock()
 	if freeBytes := l.tables.countFreeBytes(writePut, availableBytes); size > freeBytes {
-		return l.disk.newFullError(size, freeBytes)
+		return l.tables.refuseWrite(writePut, size, freeBytes)
 	}
 	return nil
 }
 
-func (d *disk) newFullError(size, freeBytes int64) error {
+// refuseWrite returns the error of a write that does not fit. The caller holds tables.mutex.
+func (t *tables) refuseWrite(kind writeKind, size, freeBytes int64) error {
+	if kind == writePut {
+		// The bound keeps a store that is smaller than a few puts from staying full when it is empty.
+		t.refusedPutSize = min(size, t.disk.limits.capacity/4)
+	}
 	return errcode.NoSpace.Errorf("store %016x is full: the write needs %d bytes, free_bytes=%d capacity=%d",
-		uint64(d.ID()), size, freeBytes, d.limits.capacity)
+		uint64(t.disk.ID()), size, freeBytes, t.disk.limits.capacity)
 }
 
 // measureAvailableBytes returns the file system's free space. If that is unknown, a write finds the limit.

@@ -110,7 +110,7 @@ func (l *writeLog) admitGroup(rows *rowCache, group []*writeRequest) (records []
 		admitted, err := l.admitRequest(rows, request)
 		size := countRecordBytes(admitted)
 		if free := max(l.tables.countFreeBytes(request.kind, availableBytes)-admittedBytes, 0); size > free {
-			err = l.disk.newFullError(size, free)
+			err = l.tables.refuseWrite(request.kind, size, free)
 		}
 		if request.err = err; err != nil {
 			continue

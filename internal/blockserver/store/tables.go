@@ -33,6 +33,8 @@ type tables struct {
 	lastIncarnation uint64
 	totals          totals
 	rowCaches       map[*rowCache]struct{}
+	// refusedPutSize is the free space at which Usage.IsFull ends, or 0.
+	refusedPutSize int64
 	// scan is the maintenance scan in progress, if any.
 	scan *partitionScan
 	// reclaimQueue holds the segments that have new dead extents.

@@ -18,6 +18,7 @@ const (
 	// A store is reported if its puts take longer than minAlertLatency and alertLatencyFactor times the median store's.
 	minAlertLatency, alertLatencyFactor = 100 * time.Millisecond, 10
 	spaceRemedy                         = "add block servers, or delete files and run `cowstore gc run`"
+	refusalRemedy                       = "correct its configuration, then restart it"
 )
 
 type alertList []*protocol.Alert
@@ -37,9 +38,32 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 		alerts.add("block_server_removed", fmt.Sprintf("block server %q is running, but was removed and gets no data", name),
 			"it is no longer needed; if it is a new machine, give it a name that was never used")
 	}
+	for _, message := range s.unregisteredRefusals {
+		alerts.add("block_server_refused", message, refusalRemedy)
+	}
 	s.addSharedAddressAlerts(&alerts)
+	s.addRackAlert(&alerts)
 	s.addCapacityAlerts(&alerts)
 	return alerts
+}
+
+func describeRefusal(name, refusal string) string {
+	return fmt.Sprintf("block server %q is running but refused: %s", name, refusal)
+}
+
+// addRackAlert reports the servers without a rack that registered before the first one with a rack.
+func (s *summary) addRackAlert(alerts *alertList) {
+	var names []string
+	for _, server := range s.servers {
+		if server.Registration.Rack == "" {
+			names = append(names, server.Registration.Name)
+		}
+	}
+	if len(names) > 0 && len(names) < len(s.servers) {
+		alerts.add("block_server_without_rack", fmt.Sprintf("%d block servers have no rack, among them %q, "+
+			"so copies of a block may share one", len(names), names[0]),
+			"set `rack` in the configuration of each, then restart it")
+	}
 }
 
 // addSharedAddressAlerts reports what probes cannot: one of the two servers answers for both.
@@ -69,11 +93,14 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 			fmt.Sprintf("block server %q sends heartbeats but does not answer at %s: %s", name, address, server.ProbeError),
 			"check its address and firewall; moves from or to it wait until it answers or is stopped")
 	case server.Refusal != "":
-		alerts.add("block_server_refused", fmt.Sprintf("block server %q is running but refused: %s", name, server.Refusal),
-			"correct its configuration, then restart it")
+		alerts.add("block_server_refused", describeRefusal(name, server.Refusal), refusalRemedy)
 	case !server.Up:
 		alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, address),
 			"start it, or read its log if it is running; "+s.describeRepair(name, current))
+	}
+	if server.DrainShortfallBytes > 0 {
+		alerts.add("drain_without_space", describeShortfall(name, server.DrainShortfallBytes),
+			fmt.Sprintf("%s, or run `cowstore server drain %s --cancel`", spaceRemedy, name))
 	}
 	if latency, isSlow := s.slowPutLatencies[server]; isSlow {
 		alerts.add("store_slow",

@@ -36,8 +36,10 @@ type serverEntry struct {
 	contact *contact
 	// isSilentSinceRemoval is true from a removal request until the server's next heartbeat or the end of the term.
 	isSilentSinceRemoval bool
-	outages              outageHistory
-	probe                probeState
+	// isRemovalForced permits giving up last copies. It lasts until the server reports anew, or the term ends.
+	isRemovalForced bool
+	outages         outageHistory
+	probe           probeState
 }
 
 type storeEntry struct {
@@ -195,7 +197,7 @@ func (m *clusterMap) isDrained(server *serverEntry) bool {
 
 // clearReports discards what heartbeats said about server.
 func (m *clusterMap) clearReports(server *serverEntry) {
-	server.contact, server.isSilentSinceRemoval = nil, false
+	server.contact, server.isSilentSinceRemoval, server.isRemovalForced = nil, false, false
 	for _, store := range server.stores {
 		store.usage = nil
 		for partition := range store.replicas {

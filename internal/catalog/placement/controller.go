@@ -165,13 +165,6 @@ func (s *Service) planServerUpdates(now time.Duration) []proposal {
 	return proposals
 }
 
-// shouldDeclareLost reports whether to unregister the stores of a removed server that is down. A short outage during
-// the drain is no reason to, because the server may have the last copy of a block.
-func (s *Service) shouldDeclareLost(server *serverEntry, downtime time.Duration) bool {
-	return len(server.stores) > 0 &&
-		(server.isSilentSinceRemoval || downtime >= s.settings.RepairDelay || s.clusterMap.isDrained(server))
-}
-
 func encodeReplacements(replacements []policy.Replacement) []*placementpb.PartitionUpdate {
 	var updates []*placementpb.PartitionUpdate
 	for _, replacement := range replacements {

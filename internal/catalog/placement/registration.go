@@ -35,6 +35,9 @@ func (s *Service) validateRegistration(
 			"a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
 			registration.GetName(), registration.GetAddress(), registration.GetMachine())
 	}
+	if err := s.checkRack(server, registration); err != nil {
+		return nil, err
+	}
 	if server != nil && s.detector.isUp(server, now) && server.row.Registration.Address != registration.Address {
 		return nil, errcode.Conflict.Errorf("block server %q is already running at %s: give each server its own name",
 			registration.Name, server.row.Registration.Address)
@@ -60,6 +63,21 @@ func (s *Service) validateRegistration(
 		response.RefusedStores[registered.Id] = reason
 	}
 	return response, nil
+}
+
+// checkRack refuses a server without a rack in a cluster that has racks, unless it is registered without one already.
+// Placement would take it for a rack of its own, and so put two copies into its real rack.
+func (s *Service) checkRack(server *serverEntry, registration *protocol.ServerRegistration) error {
+	if registration.Rack != "" || server != nil && server.row.Registration.Rack == "" {
+		return nil
+	}
+	for _, other := range s.clusterMap.servers {
+		if rack := other.row.Registration.Rack; other != server && rack != "" && isActive(other.row) {
+			return errcode.InvalidArgument.Errorf("block server %q has no rack, and %q has rack=%q: set `rack` in its "+
+				"configuration, as `cowstore init block-server --rack` does", registration.Name, other.row.Registration.Name, rack)
+		}
+	}
+	return nil
 }
 
 // isAnotherMachine reports whether next comes from a new address and would have every store of previous declared lost.
@@ -102,4 +120,15 @@ func (s *Service) getRefusal(name string) string {
 		return ""
 	}
 	return current.refusal.Error()
+}
+
+// listUnregisteredRefusals returns a sorted message for each running server whose first registration is refused.
+func (s *Service) listUnregisteredRefusals() (messages []string) {
+	for name := range s.sessions {
+		if refusal := s.getRefusal(name); refusal != "" && s.clusterMap.serversByName[name] == nil {
+			messages = append(messages, describeRefusal(name, refusal))
+		}
+	}
+	slices.Sort(messages)
+	return messages
 }

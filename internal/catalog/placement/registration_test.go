@@ -65,3 +65,30 @@ func TestRemovedServerIsReportedWhileItRuns(t *testing.T) {
 	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_removed")
 	require.True(t, h.getStatus().Healthy)
 }
+
+func TestServerWithoutRackIsRefusedInAClusterWithRacks(t *testing.T) {
+	for name, index := range map[string]int{"new server": 4, "server that had a rack": 0} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, 4, 1)
+			h.runFor(5*time.Second, h.requests[1:])
+			request := newHeartbeat(index, 1)
+			request.Registration.Rack = ""
+			response, err := h.handleHeartbeat(t.Context(), request)
+			require.NoError(t, err)
+			request.Session = response.Session
+			_, err = h.handleHeartbeat(t.Context(), request)
+			require.ErrorIs(t, err, errcode.InvalidArgument)
+			require.Regexp(t, "block_server_refused.*has no rack", h.getStatus().Alerts)
+		})
+	}
+}
+
+func TestRegisteredServerWithoutRackRestartsBesideRacks(t *testing.T) {
+	h := newUnstartedHarness(t, 4, 1)
+	h.requests[0].Registration.Rack = ""
+	h.runFor(time.Minute, h.requests)
+	h.restartServer(0)
+	h.runFor(5*time.Second, h.requests)
+	require.True(t, h.getStatus().Healthy)
+	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_without_rack")
+}

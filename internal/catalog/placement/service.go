@@ -145,19 +145,3 @@ func (s *Service) wrapWithLock(visit func(state.Reader) error) func(state.Reader
 		return visit(reader)
 	}
 }
-
-func (s *Service) handleSetServerState(
-	ctx context.Context, request *protocol.SetServerStateRequest,
-) (*protocol.Empty, error) {
-	defer s.changed.Notify()
-	err := s.readLocalMap(func(state.Reader) error {
-		if server := s.clusterMap.serversByName[request.Name]; server != nil && s.detector.isLeading {
-			server.isSilentSinceRemoval = request.State == protocol.ServerState_SERVER_STATE_REMOVED
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return setServerStateCommand.Propose(ctx, s.options.Database, request)
-}

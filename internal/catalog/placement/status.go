@@ -27,6 +27,8 @@ type summary struct {
 	servers []*protocol.ServerInfo
 	// runningRemovedNames names those omitted servers that send heartbeats.
 	runningRemovedNames []string
+	// unregisteredRefusals describes the running servers that have never been accepted.
+	unregisteredRefusals []string
 	// slowPutLatencies has the servers with a store that is far slower than the median.
 	slowPutLatencies map[*protocol.ServerInfo]time.Duration
 	// writeError is why no partition is writable.
@@ -61,8 +63,14 @@ func (s *Service) computeSummary() *summary {
 	storeCounts := s.countStoresByFileSystem()
 	result.slowPutLatencies = map[*protocol.ServerInfo]time.Duration{}
 	latencyLimit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
+	shortfalls := make([]int64, len(cluster.Stores))
+	if slices.ContainsFunc(cluster.Stores, func(store *policy.Store) bool { return store.IsDraining }) {
+		shortfalls = policy.MeasureDrainShortfall(cluster, s.options.Scheduler)
+	}
+	result.unregisteredRefusals = s.listUnregisteredRefusals()
 	for _, server := range s.clusterMap.servers {
 		info := s.describeServer(server, storeCounts)
+		info.DrainShortfallBytes = server.sumByStore(shortfalls)
 		result.servers = append(result.servers, info)
 		for _, store := range server.stores {
 			serversByStore[store.index] = info
@@ -129,6 +137,9 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == "" && !server.contact.mayBeStale
 	} else {
 		info.Refusal = s.getRefusal(info.Registration.Name)
+		if info.State == protocol.ServerState_SERVER_STATE_REMOVED && !server.isRemovalForced {
+			info.LastCopyCount = s.countLastCopies(server, anyContactTime)
+		}
 	}
 	for _, store := range server.stores {
 		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])

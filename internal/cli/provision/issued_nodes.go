@@ -67,6 +67,8 @@ func (a *Authority) checkConflict(node, other issuedNode) error {
 	// A replacement may take the address of a deployed node.
 	case node.Address == other.Address && !a.isDeployed(other.Name):
 		return fmt.Errorf("address=%s is already that of node %s", node.Address, other.Name)
+	case node.Machine != "" && node.Rack == "" && other.Machine != "" && other.Rack != "":
+		return fmt.Errorf("--rack is required, because block server %s has rack=%q", other.Name, other.Rack)
 	case node.Rack != other.Rack && strings.EqualFold(node.Rack, other.Rack):
 		return fmt.Errorf("rack=%q differs only in letter case from rack=%q of node %s", node.Rack, other.Rack, other.Name)
 	case node.Machine != other.Machine && strings.EqualFold(node.Machine, other.Machine):

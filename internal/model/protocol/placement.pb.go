@@ -208,7 +208,7 @@ type StoreUsage struct {
 	Store         uint64                 `protobuf:"fixed64,1,opt,name=store,proto3" json:"store,omitempty"`
 	CapacityBytes int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	// What uploads may still use.
+	// What uploads may still use. It is 0 while the latest upload that was refused for lack of space would not fit.
 	FreeBytes int64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// The recent mean latency of puts, in nanoseconds.
 	PutLatency int64 `protobuf:"varint,5,opt,name=put_latency,json=putLatency,proto3" json:"put_latency,omitempty"`
@@ -1187,9 +1187,11 @@ func (x *ListRoutesResponse) GetDownAddresses() []string {
 }
 
 type SetServerStateRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	State         ServerState            `protobuf:"varint,2,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	State ServerState            `protobuf:"varint,2,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
+	// Skips the checks for space and for last copies. It is not part of the log entry.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1238,6 +1240,13 @@ func (x *SetServerStateRequest) GetState() ServerState {
 	return ServerState_SERVER_STATE_ACTIVE
 }
 
+func (x *SetServerStateRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type ServerInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Registration  *ServerRegistration    `protobuf:"bytes,1,opt,name=registration,proto3" json:"registration,omitempty"`
@@ -1262,8 +1271,12 @@ type ServerInfo struct {
 	IncompleteMoveCount int64 `protobuf:"varint,24,opt,name=incomplete_move_count,json=incompleteMoveCount,proto3" json:"incomplete_move_count,omitempty"`
 	// The memberships and former ones that cannot end, because a former member has an unreadable last copy of a block.
 	UnreadableMoveCount int64 `protobuf:"varint,25,opt,name=unreadable_move_count,json=unreadableMoveCount,proto3" json:"unreadable_move_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The size of the partitions that stay on a draining server because no other has the space.
+	DrainShortfallBytes int64 `protobuf:"varint,26,opt,name=drain_shortfall_bytes,json=drainShortfallBytes,proto3" json:"drain_shortfall_bytes,omitempty"`
+	// The partitions that keep a removed server that is down in the cluster, because it may have a last copy.
+	LastCopyCount int64 `protobuf:"varint,27,opt,name=last_copy_count,json=lastCopyCount,proto3" json:"last_copy_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1397,6 +1410,20 @@ func (x *ServerInfo) GetIncompleteMoveCount() int64 {
 func (x *ServerInfo) GetUnreadableMoveCount() int64 {
 	if x != nil {
 		return x.UnreadableMoveCount
+	}
+	return 0
+}
+
+func (x *ServerInfo) GetDrainShortfallBytes() int64 {
+	if x != nil {
+		return x.DrainShortfallBytes
+	}
+	return 0
+}
+
+func (x *ServerInfo) GetLastCopyCount() int64 {
+	if x != nil {
+		return x.LastCopyCount
 	}
 	return 0
 }
@@ -1692,10 +1719,11 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
 	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12%\n" +
-	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
+	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"n\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xe4\x04\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\xc0\x05\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1714,7 +1742,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\x12%\n" +
 	"\x0eopening_stores\x18\x17 \x03(\tR\ropeningStores\x122\n" +
 	"\x15incomplete_move_count\x18\x18 \x01(\x03R\x13incompleteMoveCount\x122\n" +
-	"\x15unreadable_move_count\x18\x19 \x01(\x03R\x13unreadableMoveCount\"E\n" +
+	"\x15unreadable_move_count\x18\x19 \x01(\x03R\x13unreadableMoveCount\x122\n" +
+	"\x15drain_shortfall_bytes\x18\x1a \x01(\x03R\x13drainShortfallBytes\x12&\n" +
+	"\x0flast_copy_count\x18\x1b \x01(\x03R\rlastCopyCount\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +

@@ -25,10 +25,6 @@ const maxSizeFactor = 1.4
 // minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
 const minWritableReplicasPerStore = 2
 
-// batchSpaceFactor times MinFreeBytes holds a client's batch of four blocks with their headers. A store with less free
-// space refuses large uploads, and so may never become full.
-const batchSpaceFactor = 5
-
 func (c *Cluster) scaleReplicasPerStore(percent int) int {
 	return cmp.Or(c.ReplicasPerStore, ReplicasPerStore) * percent / 100
 }
@@ -67,23 +63,19 @@ func (p *planner) planCreations() {
 	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
 		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, &Partition{}, 0)
 	case len(p.plan.Replacements) == 0:
-		p.keepWritableWithout("", 0)
+		p.keepWritableWithout("")
 		if len(p.racks) > 1 && len(p.racks) <= block.ReplicaCount {
 			for _, rack := range p.racks {
-				p.keepWritableWithout(rack, 0)
+				p.keepWritableWithout(rack)
 			}
-		}
-		if len(p.plan.Creations) == 0 {
-			p.keepWritableWithout("", batchSpaceFactor*p.MinFreeBytes)
 		}
 	}
 }
 
 // keepWritableWithout creates partitions if too few would be writable without excludedRack, which may be empty.
-// It counts only partitions whose members have requiredBytes free.
-func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) {
+func (p *planner) keepWritableWithout(excludedRack string) {
 	isUsable := func(store *Store) bool {
-		return store.Liveness == Up && store.FreeBytes >= max(p.MinFreeBytes, requiredBytes) &&
+		return store.Liveness == Up && store.FreeBytes >= p.MinFreeBytes &&
 			(excludedRack == "" || store.Rack != excludedRack)
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
@@ -111,7 +103,7 @@ func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) 
 	if excludedRack == "" && !hasWritablePartition {
 		allowance = deficit
 	}
-	p.createPartitions(min(deficit, allowance), &Partition{ExcludedRack: excludedRack, Bytes: requiredBytes}, maxBytes)
+	p.createPartitions(min(deficit, allowance), &Partition{ExcludedRack: excludedRack}, maxBytes)
 }
 
 // CanCreatePartition reports whether three machines have space.
@@ -140,7 +132,7 @@ func (p *planner) createPartitions(count int, partition *Partition, growthBytes 
 	for range count {
 		members := make([]*Store, 0, block.ReplicaCount)
 		for range block.ReplicaCount {
-			store := p.chooseDestination(partition, members)
+			store := p.chooseDestination(partition, members, reserve{})
 			if store == nil || excludedRack != "" && store.Rack == excludedRack {
 				return
 			}

@@ -51,10 +51,10 @@ func (p *planner) planEviction(partition *Partition) {
 		}
 		others := partition.listOtherStores(old)
 		if old.IsDraining {
-			p.replace(partition, old, p.chooseDestination(partition, others), Drain)
+			p.replace(partition, old, p.chooseDestination(partition, others, p.uploadReserve), Drain)
 		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 &&
 			penalty > p.getLowestRackPenalty(partition, others) {
-			destination := p.chooseDestination(partition, others)
+			destination := p.chooseDestination(partition, others, p.uploadReserve)
 			if destination != nil && !destination.IsUnreliable &&
 				p.getRackPenalty(partition, others, destination.Rack) < penalty {
 				p.replace(partition, old, destination, RackSpread)
@@ -123,7 +123,7 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 			continue
 		}
 		others := partition.listOtherStores(source)
-		if p.canReceive(destination, partition, others, 0) &&
+		if p.canReceive(destination, partition, others, p.uploadReserve) &&
 			p.getRackPenalty(partition, others, destination.Rack) <= p.getRackPenalty(partition, others, source.Rack) {
 			return partition
 		}

@@ -112,14 +112,16 @@ type planner struct {
 	isReplaced  map[block.PartitionID]bool
 
 	lastCopyDelay time.Duration
-	uploadReserve float64
+	// freeBytesByMachine is the space of the destinations once the moves in progress and in the plan have finished.
+	freeBytesByMachine           map[string]int64
+	uploadReserve, outageReserve reserve
 }
 
 func newPlanner(cluster *Cluster, source rand.Source) *planner {
 	p := &planner{
 		Cluster: cluster, random: rand.New(source), growthBytes: make([]int64, len(cluster.Stores)),
 		allocations: make([]allocation, len(cluster.Stores)), isReplaced: map[block.PartitionID]bool{},
-		lastCopyDelay: cluster.computeLastCopyDelay(), uploadReserve: cluster.computeUploadReserve(),
+		lastCopyDelay: cluster.computeLastCopyDelay(),
 	}
 	var capacity float64
 	for _, store := range cluster.Stores {
@@ -135,6 +137,7 @@ func newPlanner(cluster *Cluster, source rand.Source) *planner {
 	for index := range cluster.Partitions {
 		p.addPartition(&cluster.Partitions[index])
 	}
+	p.initializeReserves(capacity)
 	return p
 }
 
@@ -175,6 +178,7 @@ func (p *planner) replace(partition *Partition, old, destination *Store, reason 
 		p.allocations[old.Index].outgoingCount++
 	}
 	p.allocate(partition, destination, false)
+	p.chargeReserves(destination, partition.Bytes)
 	p.isReplaced[partition.ID] = true
 	p.plan.Replacements = append(p.plan.Replacements, replacement)
 }
@@ -222,19 +226,17 @@ func sharesMachine(store *Store, others []*Store) bool {
 	return slices.ContainsFunc(others, func(other *Store) bool { return other.Machine == store.Machine })
 }
 
-// canReceive requires that the fraction reserve of store stays free.
-func (p *planner) canReceive(store *Store, partition *Partition, others []*Store, reserve float64) bool {
-	requiredBytes := partition.Bytes + int64(reserve*store.getCapacity())
-	return store.FreeBytes-p.allocations[store.Index].incomingBytes >= requiredBytes &&
-		!sharesMachine(store, others) && !partition.hasStore(store)
+// isEligible reports whether store may become a member of partition beside others, if it has the space.
+func isEligible(store *Store, partition *Partition, others []*Store) bool {
+	return !sharesMachine(store, others) && !partition.hasStore(store)
+}
+
+func (p *planner) canReceive(store *Store, partition *Partition, others []*Store, kept reserve) bool {
+	return p.hasSpace(store, partition, kept) && isEligible(store, partition, others)
 }
 
 // chooseDestination returns a store for a new member of partition beside others, or nil. Rack spread comes before load.
-func (p *planner) chooseDestination(partition *Partition, others []*Store) *Store {
-	return p.chooseDestinationWithReserve(partition, others, 0)
-}
-
-func (p *planner) chooseDestinationWithReserve(partition *Partition, others []*Store, reserve float64) *Store {
+func (p *planner) chooseDestination(partition *Partition, others []*Store, kept reserve) *Store {
 	var best *Store
 	bestPenalty := 0
 	lowestPenalty := p.getLowestRackPenalty(partition, others)
@@ -243,7 +245,7 @@ func (p *planner) chooseDestinationWithReserve(partition *Partition, others []*S
 		drawn := p.random.IntN(len(remaining))
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 		store := remaining[0]
-		if !p.canReceive(store, partition, others, reserve) {
+		if !p.canReceive(store, partition, others, kept) {
 			continue
 		}
 		penalty := p.getRackPenalty(partition, others, store.Rack)

@@ -14,8 +14,6 @@ const (
 	maxLastCopyDelay   = 5 * time.Minute
 	maxMassOutageDelay = 30 * time.Minute
 	massOutagePercent  = 10
-	// maxUploadReserve bounds the result of computeUploadReserve.
-	maxUploadReserve = 0.15
 )
 
 func (c *Cluster) computeLastCopyDelay() time.Duration {
@@ -24,17 +22,6 @@ func (c *Cluster) computeLastCopyDelay() time.Duration {
 		return min(c.RepairDelay, maxMassOutageDelay)
 	}
 	return min(c.RepairDelay, maxLastCopyDelay)
-}
-
-// computeUploadReserve returns the fraction of each store that third copies for servers that are down leave to uploads.
-// It is two thirds of what would be free with all stores up, so those copies do not change it.
-func (c *Cluster) computeUploadReserve() float64 {
-	var usedBytes float64
-	for index := range c.Partitions {
-		usedBytes += block.ReplicaCount * float64(c.Partitions[index].Bytes)
-	}
-	fill := usedBytes / max(c.computeMeanCapacity()*float64(len(c.Stores)), 1)
-	return min(max(1-fill, 0)*2/3, maxUploadReserve)
 }
 
 // planRepairs gives the free space to the partitions that have one copy left, largest first, and then to the others.
@@ -66,12 +53,13 @@ func (p *Partition) hasLastCopy() bool { return p.countUpMachines() <= 1 && p.ha
 // reserveSpace withholds space from third copies for a partition that waits for its delay, or for more free space.
 func (p *planner) reserveSpace(partition *Partition) {
 	others := partition.listOtherStores(nil)
-	reserved := p.chooseDestination(partition, others)
+	reserved := p.chooseDestination(partition, others, reserve{})
 	if reserved == nil {
 		reserved = p.findEmptiestStore(others)
 	}
 	if reserved != nil {
 		p.allocations[reserved.Index].incomingBytes += partition.Bytes
+		p.chargeReserves(reserved, partition.Bytes)
 	}
 }
 
@@ -122,7 +110,7 @@ func (p *planner) chooseFullMemberSuccessor(partition *Partition, old *Store) *S
 			return former.Store
 		}
 	}
-	return p.chooseDestinationWithReserve(partition, others, p.uploadReserve)
+	return p.chooseDestination(partition, others, p.chooseRepairReserve(partition, old))
 }
 
 // hasSource reports whether a new member could copy from a store that is up, or has no store to wait for.
@@ -186,8 +174,16 @@ func (p *planner) chooseRepairDestination(partition *Partition, old *Store) *Sto
 			return former.Store
 		}
 	}
-	if old != nil && old.Liveness == Down && !old.IsDraining && !partition.hasLastCopy() {
-		return p.chooseDestinationWithReserve(partition, others, p.uploadReserve)
+	return p.chooseDestination(partition, others, p.chooseRepairReserve(partition, old))
+}
+
+// chooseRepairReserve lets only the second copy of a partition use the space of uploads, which matter less than data.
+func (p *planner) chooseRepairReserve(partition *Partition, old *Store) reserve {
+	switch {
+	case partition.hasLastCopy():
+		return reserve{}
+	case old != nil && old.Liveness == Down && !old.IsDraining:
+		return p.outageReserve
 	}
-	return p.chooseDestination(partition, others)
+	return p.uploadReserve
 }

@@ -32,7 +32,7 @@ func TestThirdCopyLeavesSpaceForLastCopy(t *testing.T) {
 		"that is due":               {time.Hour, 2 * unit, []block.PartitionID{2}},
 		"that waits for its delay":  {time.Minute, 2 * unit, nil},
 		"that waits for more space": {time.Hour, 4 * unit, nil},
-		"that leaves enough":        {time.Hour, unit, []block.PartitionID{2, 1}},
+		"that leaves enough":        {time.Hour, unit / 2, []block.PartitionID{2, 1}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newModel(t)
@@ -117,22 +117,18 @@ func TestExpansionOfFullClusterKeepsPartitionsSmall(t *testing.T) {
 }
 
 func TestFullStoreInEveryPartitionDoesNotFillTheCluster(t *testing.T) {
-	for name, freeBlockCount := range map[string]int64{"no space": 0, "less space than a batch needs": 4} {
-		t.Run(name, func(t *testing.T) {
-			m := newBalancedModel(t, 6, 1, 1)
-			for index := range m.Partitions {
-				m.Partitions[index].Members = []Member{m.newMember(1), m.newMember(2), m.newMember(3)}
-			}
-			full := m.Stores[0]
-			addBytes(full, diskCapacity-freeBlockCount*m.MinFreeBytes)
-			_, err := FindWritable(&m.Cluster)
-			require.NotErrorIs(t, err, errcode.NoSpace)
-			creations := ComputePlan(&m.Cluster, m.random).Creations
-			require.NotEmpty(t, creations)
-			for _, creation := range creations {
-				require.NotContains(t, creation.Members, full.ID)
-			}
-		})
+	m := newBalancedModel(t, 6, 1, 1)
+	for index := range m.Partitions {
+		m.Partitions[index].Members = []Member{m.newMember(1), m.newMember(2), m.newMember(3)}
+	}
+	full := m.Stores[0]
+	addBytes(full, diskCapacity)
+	_, err := FindWritable(&m.Cluster)
+	require.NotErrorIs(t, err, errcode.NoSpace)
+	creations := ComputePlan(&m.Cluster, m.random).Creations
+	require.NotEmpty(t, creations)
+	for _, creation := range creations {
+		require.NotContains(t, creation.Members, full.ID)
 	}
 }
 
