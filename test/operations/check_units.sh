@@ -36,10 +36,11 @@ cowstore init --dir cowstore --catalog c1=127.0.0.1:7400 >/dev/null
 for index in 1 2 3 4; do
 	cowstore init block-server b$index --dir cowstore --address 127.0.0.$index:7410 --store "$PWD/cowstore/b$index/data" >/dev/null
 done
+cowstore init proxy p1 --dir cowstore --address 127.0.0.1:7420 >/dev/null
 cp cowstore/admin.toml "$COWSTORE_CONFIG"
 mkdir cowstore/backups
 chown -R cowstore cowstore
-node_units=(cowstore-catalog@c1 cowstore-block-server@b{1,2,3,4})
+node_units=(cowstore-catalog@c1 cowstore-block-server@b{1,2,3,4} cowstore-proxy@p1)
 systemctl --user start "${node_units[@]}"
 cowstore catalog backup-schedule --directory "$PWD/cowstore/backups" >/dev/null
 cowstore status --wait --timeout 60s >/dev/null

@@ -35,6 +35,7 @@ ssh -n alice@10.0.2.1 'cat cowstore/show/nodes.txt' | cmp - nodes.txt
 ssh -n root@10.0.0.1 'curl -fs http://127.0.0.1:9400/metrics' | grep 'cowstore_node_info{name="c1"'
 test "$(curl -s http://10.0.0.1:9400/metrics; echo $?)" = 7
 cowstore status | grep '4 of 4 up'
+cowstore status | grep 'Proxies: *2 of 2 up'
 cowstore catalog ls | grep -w c1
 
 # Every catalog machine loses its directory, and is restored as docs/operations/backup.md describes.
