@@ -135,22 +135,5 @@ func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest
 }
 
 func (c *Client) pinVersion(ctx context.Context, path string, version Version) (*session.Pin, error) {
-	lookUp := func() (*protocol.LookupResponse, error) {
-		sentAt := c.options.scheduler.Now()
-		response, err := c.lookUp(ctx, path, version)
-		if err == nil {
-			c.blocks.RecordLookup(sentAt)
-		}
-		return response, err
-	}
-	if c.blocks.DeferOperation(ctx) {
-		return c.session.OpenVersion(ctx, lookUp)
-	}
-	startedAt, failureCount := c.options.scheduler.Now(), c.catalog.CountLeaderFailures()
-	pin, err := c.session.OpenVersion(ctx, lookUp)
-	if err != nil || !c.blocks.PaceOperation(ctx, startedAt, c.catalog.CountLeaderFailures() > failureCount) {
-		return pin, err
-	}
-	pin.Release()
-	return c.session.OpenVersion(ctx, lookUp)
+	return c.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) { return c.lookUp(ctx, path, version) })
 }

@@ -93,7 +93,6 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 		return nil, err
 	}
 	upload := c.blocks.NewUpload(leased.ID, leased.LeaseToken)
-	upload.QueueDelay = reservation.QueueDelay
 	return &Transaction{
 		ctx: ctx, client: c, lease: leased, upload: upload, reservation: reservation,
 		initialUploadedBytes: c.Statistics().UploadedBytes,

@@ -75,7 +75,7 @@ func (b *Budget) AddTokens(count Cost) {
 	}
 }
 
-// refundRetry records the success of a retry.
+// refundRetry records the success of a retry, and leaves enough tokens for one more.
 func (b *Budget) refundRetry() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -22,7 +22,8 @@ type Call struct {
 	budget *Budget
 	// retryCount counts every retry, and backoffCount those that followed a backoff.
 	retryCount, backoffCount int
-	wasShed                  bool
+	// isCharged means that the last try was a retry, and has not been refunded.
+	isCharged, wasShed bool
 }
 
 // NewCall returns the state of a request that has not been sent.
@@ -40,6 +41,7 @@ func (c *Call) WaitForAdmission(ctx context.Context, deadline time.Duration) boo
 // WaitForFailover precedes a retry that needs no backoff, because it goes to a server that the request has not tried.
 func (c *Call) WaitForFailover(ctx context.Context, deadline time.Duration) bool {
 	c.retryCount++
+	c.isCharged = true
 	return c.budget.waitForTokens(ctx, c.retryCount, failoverReserve*Cost(min(c.backoffCount, 1)), deadline)
 }
 
@@ -73,7 +75,8 @@ func (c *Call) IsDemoted() bool { return c.wasShed && c.backoffCount%promotionIn
 // RecordSuccess reports an answer, which may be an error that no retry would change. It refunds the last retry: only
 // those that fail waste work, and a backlog would otherwise drain at a tenth of the rate of new requests.
 func (c *Call) RecordSuccess() {
-	if c.retryCount > 0 {
+	if c.isCharged {
+		c.isCharged = false
 		c.budget.refundRetry()
 	}
 	c.budget.RecordSuccess()

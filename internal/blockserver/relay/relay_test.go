@@ -72,7 +72,7 @@ func (f *fixture) requireContent(spans ...block.Span) {
 	for _, span := range spans {
 		parts = append(parts, blockio.Part{Range: f.pointer.DeriveRange(span), Span: span})
 	}
-	fetch := client.StartFetch(family, parts, 0, nil)
+	fetch := client.StartFetch(context.Background(), family, parts, 0, nil)
 	defer fetch.Release()
 	for index, span := range spans {
 		content, err := fetch[index].Wait(f.t.Context())

@@ -3,7 +3,6 @@ package blockio
 import (
 	"math"
 	"sync/atomic"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -14,18 +13,14 @@ import (
 
 // Upload issues the block IDs of one transaction. It is safe for concurrent use.
 type Upload struct {
-	// QueueDelay is how long the transaction has waited to begin. It must be set before the first Put.
-	QueueDelay time.Duration
-
 	client      *Client
 	transaction block.TransactionID
 	leaseToken  []byte
 	// issuedCount only grows, also when a put fails, so no ID is ever given to a second content (R1).
 	issuedCount atomic.Uint64
 	spreader    storeSpreader
-	// startedBytes counts the first batch of each Put. isAdmitted means that one has been reserved on all members.
-	startedBytes atomic.Int64
-	isAdmitted   atomic.Bool
+	// isAdmitted means that all members have reserved one of the transaction's puts. The others are later steps.
+	isAdmitted atomic.Bool
 	// successTime is the time.Duration at which a put last succeeded.
 	successTime atomic.Int64
 	// hasFoundFullStore means that a member has refused a put with errcode.NoSpace.

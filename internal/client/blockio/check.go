@@ -106,7 +106,7 @@ func fetchAnswer[Request, Response any](
 func (d *download) runQuery(ctx context.Context) error {
 	var result atomic.Pointer[error]
 	done := sched.NewSignal()
-	d.start(func(_ *buffer.Buffer, err error) {
+	d.start(ctx, func(_ *buffer.Buffer, err error) {
 		result.CompareAndSwap(nil, &err)
 		done.Notify()
 	})

@@ -25,8 +25,6 @@ const (
 	defaultNodeCacheSize = 16 << 20
 )
 
-var retryBackoff = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 2 * time.Second}
-
 // Options configures a Client.
 type Options struct {
 	Scheduler sched.Scheduler
@@ -78,7 +76,6 @@ type Client struct {
 
 	window  *putWindow
 	retries *retry.Budget
-	backlog *backlogQueue
 	// forwardsFrom is the time.Duration from which large puts are forwarded.
 	forwardsFrom atomic.Int64
 
@@ -101,7 +98,6 @@ func New(options Options) *Client {
 		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),
 		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
 		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
-		backlog:   newBacklogQueue(options.Scheduler),
 		window:    newPutWindow(options.Scheduler.Now()),
 		retries:   options.Catalog.GetRetryBudget(),
 	}
@@ -130,9 +126,21 @@ func (c *Client) computeRequestTimeout(deadline time.Duration) time.Duration {
 	return min(c.timeout/2, deadline-c.scheduler.Now())
 }
 
-// computeBackoff returns the jittered delay after round earlier rounds have failed. It ends by deadline.
-func (c *Client) computeBackoff(round int, deadline time.Duration) time.Duration {
-	return max(0, min(retryBackoff.DrawDelay(c.scheduler, round), deadline-c.scheduler.Now()))
+// detachContext returns a context with the values of ctx, such as the caller's identity, that ends only with c.
+func (c *Client) detachContext(ctx context.Context) context.Context {
+	return &detachedContext{c.lifetime, ctx}
+}
+
+type detachedContext struct {
+	context.Context
+	values context.Context
+}
+
+func (d *detachedContext) Value(key any) any {
+	if value := d.Context.Value(key); value != nil {
+		return value
+	}
+	return d.values.Value(key)
 }
 
 // extendDeadline returns the end of another timeout period, a whole number of seconds after startedAt.

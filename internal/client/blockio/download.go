@@ -11,6 +11,8 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -60,24 +62,31 @@ type download struct {
 	acceptedDelay, roundTripTime time.Duration
 }
 
-// start requires d.client and d.selection.
-func (d *download) start(finish func(*buffer.Buffer, error)) {
+// start requires d.client and d.selection. The requests carry the values of ctx, and outlive it.
+func (d *download) start(ctx context.Context, finish func(*buffer.Buffer, error)) {
 	d.finish, d.startedAt = finish, d.client.scheduler.Now()
 	d.deadline.Store(int64(d.startedAt + d.client.timeout))
-	d.ctx, d.cancel = context.WithCancel(d.client.lifetime)
-	d.startWorker()
+	d.ctx, d.cancel = context.WithCancel(d.client.detachContext(ctx))
+	d.startWorker(true)
 }
 
-func (d *download) startWorker() {
+// startWorker charges the worker's first request to the retry budget, unless isPaid.
+func (d *download) startWorker(isPaid bool) {
 	d.workerCount++
-	d.client.scheduler.Go(func() { d.finish(d.runWorker()) })
+	d.client.scheduler.Go(func() {
+		call := d.client.retries.NewCall()
+		if !isPaid {
+			call.WaitForFailover(d.ctx, d.getDeadline())
+		}
+		d.finish(d.runWorker(&call))
+	})
 }
 
-func (d *download) runWorker() (*buffer.Buffer, error) {
+func (d *download) runWorker(call *retry.Call) (*buffer.Buffer, error) {
 	for d.ctx.Err() == nil {
 		chosen, maxDelay, round := d.takeSource()
 		if chosen == nil {
-			if err := d.startRound(round); err != nil {
+			if err := d.startRound(call, round); err != nil {
 				if d.isOptional || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
 					return nil, err
 				}
@@ -85,37 +94,43 @@ func (d *download) runWorker() (*buffer.Buffer, error) {
 			}
 			continue
 		}
-		content, reportedDelay, err := d.requestBlock(chosen.replica, maxDelay)
+		content, reportedDelay, err := d.requestBlock(chosen.replica, maxDelay, d.gate.choosePriority(call))
 		switch {
 		case reportedDelay > 0:
 			d.recordDecline(chosen, reportedDelay)
 		case err == nil:
+			call.RecordSuccess()
 			d.recordSuccess(chosen)
 			return content, nil
 		case d.ctx.Err() == nil:
-			d.recordFailure(chosen, err)
+			if d.recordFailure(chosen, err); isAnswer(err) {
+				call.RecordSuccess()
+			}
+			if d.hasUntriedSource() {
+				call.WaitForFailover(d.ctx, d.getDeadline())
+			}
 		}
 	}
 	return nil, d.ctx.Err()
 }
 
+// isAnswer reports whether err comes from a server that is neither down nor overloaded, and so costs no retry tokens.
+func isAnswer(err error) bool { return !rpc.IsUnanswered(err) && !errcode.IsTransient(err) }
+
 func (d *download) getDeadline() time.Duration { return time.Duration(d.deadline.Load()) }
 
 // startRound starts the round after the given one, unless another worker has.
-func (d *download) startRound(round int) error {
+func (d *download) startRound(call *retry.Call, round int) error {
 	partition := d.selection.GetKey().Partition
 	if round > 0 {
 		if err := d.checkExhausted(); err != nil {
 			return err
 		}
-		if d.isOverloaded() {
-			d.waitAfterRefusal(round)
+		if cause := d.getLastError(); errors.Is(cause, errcode.Overloaded) {
+			call.WaitForRetry(d.gate.recordRefusal(d.ctx), d.getDeadline(), cause)
 		} else {
-			if !d.isOptional && d.areSourcesUnreachable() {
-				d.client.paceRetry(d.ctx, d.startedAt)
-			}
 			d.client.routes.startRefresh(partition)
-			d.client.scheduler.Wait(d.ctx, nil, d.client.computeBackoff(round-1, d.getDeadline()))
+			call.WaitForRetry(d.ctx, d.getDeadline(), cause)
 		}
 		if err := d.ctx.Err(); err != nil {
 			return err
@@ -134,10 +149,10 @@ func (d *download) startRound(round int) error {
 	return nil
 }
 
-func (d *download) isOverloaded() bool {
+func (d *download) getLastError() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return errors.Is(d.lastError, errcode.Overloaded)
+	return d.lastError
 }
 
 // checkExhausted returns the download's error if another round is pointless.
@@ -179,7 +194,7 @@ func (d *download) suspectsLoss() bool {
 
 // requestBlock returns either the content, or the delay with which replica has declined, or an error.
 func (d *download) requestBlock(
-	replica *protocol.Replica, maxDelay time.Duration,
+	replica *protocol.Replica, maxDelay time.Duration, priority flow.Priority,
 ) (content *buffer.Buffer, reportedDelay time.Duration, err error) {
 	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
 	if d.query != nil {
@@ -188,7 +203,7 @@ func (d *download) requestBlock(
 		})
 	}
 	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
-	request.RefusalDelayMicroseconds = uint32(d.gate.computeRefusalDelay().Microseconds())
+	request.RefusalDelayMicroseconds = uint32(readRefusalDelays[priority].Microseconds())
 	var response *protocol.GetBlockResponse
 	for search := (relaySearch{download: d, store: replica.Store}); ; {
 		request.AcceptsRelay, request.AvoidedRelay = search.acceptsTicket(), search.latestRelay
@@ -207,7 +222,7 @@ func (d *download) requestBlock(
 		return nil, time.Duration(response.GetDelayMicroseconds()) * time.Microsecond, err
 	}
 	if content, err = d.acceptPayload(response, content); err != nil {
-		d.client.reportDamage(replica.Address, request)
+		d.client.reportDamage(d.ctx, replica.Address, request)
 	}
 	return content, 0, err
 }
@@ -248,9 +263,9 @@ func verifyResponse(selection block.Selection, response *protocol.GetBlockRespon
 }
 
 // reportDamage has a server check its copy of a block, which it may have sent without reading it.
-func (c *Client) reportDamage(address string, request *protocol.GetBlockRequest) {
+func (c *Client) reportDamage(ctx context.Context, address string, request *protocol.GetBlockRequest) {
 	c.scheduler.Go(func() {
-		ctx, cancel := c.scheduler.WithTimeout(c.lifetime, c.timeout)
+		ctx, cancel := c.scheduler.WithTimeout(c.detachContext(ctx), c.timeout)
 		defer cancel()
 		// If the report is lost, the next reader or a scrub finds the damage.
 		_, _ = protocol.CheckBlock.Call(ctx, c.caller, address, request)
@@ -264,8 +279,6 @@ func (d *download) recordSuccess(winner *source) {
 		client.downloadedBytes.Add(uint64(d.selection.GetLength()))
 	}
 	d.gate.Open()
-	client.retries.RecordSuccess()
-	client.recordLatency(winner.sentAt)
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -283,7 +296,7 @@ func (d *download) recordSuccess(winner *source) {
 func (d *download) recordFailure(failed *source, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	failed.isBusy, failed.isUnreachable = false, rpc.IsUnanswered(err)
+	failed.isBusy = false
 	d.lastError = fmt.Errorf("server %s: %w", failed.replica.Address, err)
 	switch errcode.Classify(err) {
 	case errcode.Overloaded:

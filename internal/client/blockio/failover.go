@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
@@ -22,17 +23,20 @@ import (
 type failover struct {
 	client *Client
 	upload *Upload
-	// startedAt is the start of the timeout, which progress moves on from createdAt.
-	createdAt, startedAt, deadline time.Duration
-	initialRefreshCount            int
+	call   retry.Call
+	// isRewritePaid means that the retry budget has paid for the next try.
+	isRewritePaid bool
+	// startedAt is the start of the timeout, which progress moves on.
+	startedAt, deadline time.Duration
+	initialRefreshCount int
 
 	round     int
 	failures  []putFailure
 	lastError error
 	// stragglerCount is the number of tries that were abandoned because a member was slow.
-	stragglerCount                 int
-	forwardedRewriteCount          int
-	rewriteCount, unreachableCount int
+	stragglerCount        int
+	forwardedRewriteCount int
+	rewriteCount          int
 	// refusedAddress is the last server that refused the handshake.
 	refusedAddress string
 	// denials are the failures with errcode.PermissionDenied, of all rounds.
@@ -91,9 +95,6 @@ func (f *failover) chooseRoute() *protocol.Route {
 			continue
 		}
 		avoidedCount := 0
-		if f.upload.startedBytes.Load() <= bulkSize {
-			avoidedCount = f.client.countSlowHandshakes(route.Members...)
-		}
 		for _, member := range route.Members {
 			if f.client.health.isAvoided(member, putOperation) {
 				avoidedCount++
@@ -109,6 +110,51 @@ func (f *failover) chooseRoute() *protocol.Route {
 // hasRouteWithout reports whether a route would remain usable if stragglers counted as failures.
 func (f *failover) hasRouteWithout(stragglers []putFailure) bool {
 	return hasUsableRoute(f.client.writable.getSnapshot().routes, slices.Concat(f.failures, stragglers))
+}
+
+// forgetTransientFailures readmits the members that were only busy, which are now a better choice than a straggler.
+func (f *failover) forgetTransientFailures() {
+	f.failures = slices.DeleteFunc(f.failures, func(failure putFailure) bool {
+		code := errcode.Classify(failure.err)
+		return code == errcode.Overloaded || code == errcode.NoResponse && !f.client.health.isUnresponsive(failure.member)
+	})
+}
+
+func (f *failover) refreshRoutes() { f.client.writable.startRefresh() }
+
+// sendBatch makes one try. It returns no failures only if every member has made the batch durable (R5). It does not use
+// the payload after it returns.
+func (f *failover) sendBatch(ctx context.Context, batch *Batch) []putFailure {
+	client, upload := f.client, f.upload
+	r := &replication{
+		client: client, route: batch.route, alternatives: f, deadline: f.deadline, stragglerCount: f.stragglerCount,
+		leaseToken: upload.leaseToken, transaction: upload.transaction,
+		headers: batch.encodeHeaders(), payload: batch.payload, size: batch.size,
+		priority: choosePriority(&f.call, upload.isAdmitted.Load()),
+		// Otherwise each failed try would leave a copy on the members that accept it.
+		reservesFirst: f.failedRefreshCount >= 0 || f.rewriteCount >= maxUnreservedTryCount ||
+			upload.hasFoundFullStore.Load(),
+		onReserved: func() { upload.isAdmitted.Store(true) },
+	}
+	failures := r.run(ctx)
+	f.deadline, f.stragglerCount, f.isRewritePaid = r.deadline, r.stragglerCount, r.isRewritePaid
+	f.transferTime = r.transferTime
+	switch {
+	case len(failures) == 0 && r.lacksContact:
+		return upload.confirmRoute(ctx, batch)
+	case len(failures) > 0 && r.isForwarded && ctx.Err() == nil:
+		f.recordForwardedFailure(failures[0].err)
+	}
+	return failures
+}
+
+func (f *failover) recordForwardedFailure(err error) {
+	if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.NoResponse) {
+		return
+	}
+	if f.forwardedRewriteCount++; f.forwardedRewriteCount >= maxForwardedRewriteCount {
+		f.client.forwardsFrom.Store(int64(f.client.scheduler.Now() + forwardingPause))
+	}
 }
 
 // recordFailures returns an error if no other partition would accept the batch either.
@@ -133,6 +179,9 @@ func (f *failover) recordFailures(failures []putFailure) error {
 		} else {
 			f.client.health.recordFailure(failure.member, putOperation, failure.probeTimeout)
 		}
+	}
+	if isAnswer(f.lastError) {
+		f.call.RecordSuccess()
 	}
 	if len(f.failures) > 0 && !f.isOverloaded() {
 		// A second failed try suggests that many of the known partitions are down.
@@ -168,14 +217,6 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 	if f.isOverloaded() {
 		f.releasePermit()
 		defer f.client.limiter.BeginBackoff(admission.Write)()
-		f.client.retries.WaitForRetry(ctx, f.deadline)
-	}
-	if errors.Is(f.lastError, errcode.Unreachable) && f.client.isPaced() {
-		if f.unreachableCount++; f.unreachableCount%triesPerBacklogWait == 0 {
-			f.releasePermit()
-			f.client.paceRetry(ctx, f.startedAt)
-			f.failures = nil
-		}
 	}
 	for ctx.Err() == nil {
 		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
@@ -198,7 +239,10 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 		isOutdated := (snapshot.err != nil || snapshot.refreshCount == f.failedRefreshCount) && !f.isOverloaded() &&
 			f.client.scheduler.Now()-f.startedAt >= min(f.client.timeout, defaultTimeout)
 		if !isOutdated && hasUsableRoute(snapshot.routes, f.failures) {
-			return nil
+			if f.isRewritePaid || f.lastError == nil || f.call.WaitForFailover(ctx, f.deadline) {
+				return nil
+			}
+			continue
 		}
 		if err := f.startRound(ctx, snapshot); err != nil {
 			return err
@@ -207,17 +251,10 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 	return ctx.Err()
 }
 
-const (
-	// triesPerBacklogWait unreachable servers in as many tries indicate an outage of many.
-	triesPerBacklogWait = 3
-	// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
-	overloadedRoundsPerRefresh = 32
-	// The backoff after refusals stops growing at maxOverloadedRound, or the oldest puts would have the fewest tries.
-	maxOverloadedRound = 4
-)
+// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
+const overloadedRoundsPerRefresh = 32
 
 func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) error {
-	scheduler := f.client.scheduler
 	var refreshed <-chan struct{}
 	if !f.isOverloaded() || (f.round+1)%overloadedRoundsPerRefresh == 0 {
 		refreshed = f.client.writable.startRefresh()
@@ -225,15 +262,11 @@ func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) er
 	if len(f.failures) > 0 {
 		f.failedRefreshCount = snapshot.refreshCount
 	}
-	backoff := f.client.computeBackoff(f.round, f.deadline)
-	if f.isOverloaded() {
-		backoff = f.client.computeBackoff(min(f.round, maxOverloadedRound), f.deadline)
+	if snapshot.routes == nil && snapshot.err == nil && snapshot.refreshCount == 0 {
+		f.client.scheduler.Wait(ctx, refreshed, max(0, f.deadline-f.client.scheduler.Now()))
+	} else {
+		f.isRewritePaid = f.call.WaitForRetry(ctx, f.deadline, f.lastError)
 	}
-	if snapshot.routes != nil || snapshot.err != nil || snapshot.refreshCount > 0 {
-		// Only the catalog's first answer ends the backoff early.
-		refreshed = nil
-	}
-	scheduler.Wait(ctx, refreshed, backoff)
 	f.round++
 	f.failures = nil
 	return cmp.Or(ctx.Err(), f.client.lifetime.Err())

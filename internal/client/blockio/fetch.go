@@ -26,8 +26,10 @@ type Fragment struct {
 
 // StartFetch starts to get the bytes of parts that are neither cached nor loading, with one request for each block.
 // scanLength is the expected length of the sequential read that they belong to, or 0. A scan that does not fit in the
-// data cache bypasses it. gate may be nil. The caller must release the Fetch.
-func (c *Client) StartFetch(family block.FamilyID, parts []Part, scanLength int64, gate *Gate) Fetch {
+// data cache bypasses it. gate may be nil. The loads outlive ctx. The caller must release the Fetch.
+func (c *Client) StartFetch(
+	ctx context.Context, family block.FamilyID, parts []Part, scanLength int64, gate *Gate,
+) Fetch {
 	builder := fetchBuilder{table: c.loads, family: family, isCacheable: scanLength <= c.loads.cacheSize}
 	c.loads.mutex.Lock()
 	defer c.loads.mutex.Unlock()
@@ -45,7 +47,7 @@ func (c *Client) StartFetch(family block.FamilyID, parts []Part, scanLength int6
 	for _, load := range builder.newLoads {
 		load.download.selection.Spans = block.JoinSpans(load.download.selection.Spans)
 		load.download.gate = gate
-		c.loads.startLoad(load)
+		c.loads.startLoad(ctx, load)
 	}
 	return builder.fetch
 }

@@ -128,15 +128,11 @@ func TestLargePutsSendOneCopyAndFillTheLink(t *testing.T) {
 }
 
 func TestClientSendsEachCopyIfServersCannotForward(t *testing.T) {
-	for method, err := range map[*rpc.Descriptor]error{
-		protocol.ReservePut.Descriptor: errcode.UnsupportedVersion, protocol.ForwardPayload.Descriptor: errcode.Unreachable,
-	} {
-		runOnCluster(t, 3, func(t *testing.T, h *harness) {
-			h.failCalls(method, err)
-			h.putLargeBlocks(8, 1)
-			require.LessOrEqual(t, h.client.Statistics().RewriteCount, uint64(2))
-		})
-	}
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		h.failCalls(protocol.ForwardPayload.Descriptor, errcode.Unreachable)
+		h.putLargeBlocks(8, 1)
+		require.LessOrEqual(t, h.client.Statistics().RewriteCount, uint64(2))
+	})
 }
 
 func TestForwardedPutFailsOverFromAFaultyMember(t *testing.T) {

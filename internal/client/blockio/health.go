@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -19,6 +20,8 @@ const (
 	probeInterval       = time.Second
 	minProbeTimeout     = 10 * time.Millisecond
 	defaultProbeTimeout = time.Second
+	// probeCost is charged for all but one probe in each probeInterval.
+	probeCost retry.Cost = 1
 
 	// successesPerLevel successes undo one step of penaltyBackoff, whose last step is maxPenaltyLevel. A single success
 	// proves little: a starved server answers quickly whenever it runs.
@@ -61,22 +64,22 @@ type suspect struct {
 // A server that is down, paused or behind a slow network stays avoided until it answers a background ping, so no
 // request waits for it a second time. A ping says nothing about a disk, so a store also serves a growing penalty.
 type healthTable struct {
-	lifetime    context.Context
-	scheduler   sched.Scheduler
-	caller      rpc.Caller
-	allowsProbe func(address string, suspectCount int, timeSinceProbe time.Duration) bool
+	lifetime  context.Context
+	scheduler sched.Scheduler
+	caller    rpc.Caller
+	retries   *retry.Budget
 
 	mutex     sync.Mutex
 	penalties map[penaltyKey]penalty
 	suspects  map[string]*suspect
-	// lastProbeAt is when the latest probe of any server began.
-	lastProbeAt time.Duration
+	// nextUnpaidProbeAt is when the next probe of any server may begin without tokens.
+	nextUnpaidProbeAt time.Duration
 }
 
 func newHealthTable(c *Client) *healthTable {
 	return &healthTable{
 		lifetime: c.lifetime, scheduler: c.scheduler, caller: c.caller,
-		allowsProbe: c.allowsProbe, lastProbeAt: c.scheduler.Now(),
+		retries: c.retries, nextUnpaidProbeAt: c.scheduler.Now(),
 		penalties: map[penaltyKey]penalty{}, suspects: map[string]*suspect{},
 	}
 }
@@ -177,10 +180,14 @@ func (h *healthTable) suspectServer(address string, probeTimeout time.Duration) 
 // probeIfDue requires the mutex.
 func (h *healthTable) probeIfDue(address string, server *suspect) {
 	now := h.scheduler.Now()
-	if now < server.nextProbeAt || !h.allowsProbe(address, len(h.suspects), now-h.lastProbeAt) {
+	if now < server.nextProbeAt {
 		return
 	}
-	h.lastProbeAt = now
+	if now >= h.nextUnpaidProbeAt {
+		h.nextUnpaidProbeAt = now + probeInterval
+	} else if !h.retries.TakeTokens(probeCost) {
+		return
+	}
 	server.nextProbeAt = now + server.probeTimeout + probeInterval
 	h.scheduler.Go(func() {
 		ctx, cancel := h.scheduler.WithTimeout(h.lifetime, server.probeTimeout)

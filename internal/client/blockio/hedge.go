@@ -33,7 +33,6 @@ func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) er
 // hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
 func (d *download) hedgeIfDue() time.Duration {
 	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
-	delay += hedgeFactor * d.client.getHandshakeDelay()
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -47,12 +46,13 @@ func (d *download) hedgeIfDue() time.Duration {
 		return delay
 	}
 	remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now
-	if remaining > 0 && !d.client.retries.TakeTokens(retry.HedgeCost) {
+	isPaid := d.client.retries.TakeTokens(retry.HedgeCost)
+	if remaining > 0 && !isPaid {
 		return remaining
 	}
 	d.lastSentAt = now
 	d.client.hedgeCount.Add(1)
-	d.startWorker()
+	d.startWorker(isPaid)
 	return delay
 }
 

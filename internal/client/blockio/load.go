@@ -28,7 +28,7 @@ type Load struct {
 
 // StartLoad starts to get a data block, unless it is cached or already loading. The caller must release the Load.
 func (c *Client) StartLoad(family block.FamilyID, pointer block.Pointer) *Load {
-	return c.loads.acquireBlock(family, pointer, false)
+	return c.loads.acquireBlock(c.lifetime, family, pointer, false)
 }
 
 // Wait returns the verified content, which is read-only and valid until Release. It fails with errcode.Corrupt if no
@@ -102,7 +102,7 @@ func (c *Client) GetPendingBytes() int {
 }
 
 // acquireBlock returns one Load of a whole block, which supersedes any loads of its parts.
-func (t *loadTable) acquireBlock(family block.FamilyID, pointer block.Pointer, isNode bool) *Load {
+func (t *loadTable) acquireBlock(ctx context.Context, family block.FamilyID, pointer block.Pointer, isNode bool) *Load {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := rangeKey{family, pointer.GetWholeRange()}
@@ -112,7 +112,7 @@ func (t *loadTable) acquireBlock(family block.FamilyID, pointer block.Pointer, i
 	load := t.newLoad(block.SelectBlock(family, pointer), !isNode)
 	load.download.isNode = isNode
 	t.spans[key] = []loadedSpan{{key.visible.Span, load}}
-	t.startLoad(load)
+	t.startLoad(ctx, load)
 	return t.addReference(load)
 }
 
@@ -125,9 +125,9 @@ func (t *loadTable) newLoad(selection block.Selection, isCacheable bool) *Load {
 }
 
 // startLoad requires the mutex.
-func (t *loadTable) startLoad(load *Load) {
+func (t *loadTable) startLoad(ctx context.Context, load *Load) {
 	t.pendingBytes += load.download.selection.GetLength()
-	load.download.start(func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
+	load.download.start(ctx, func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
 }
 
 // finishLoad publishes the first result of a load that is still referenced, and discards any other.

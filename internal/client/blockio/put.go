@@ -25,26 +25,24 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 		client:              client,
 		upload:              u,
 		failedRefreshCount:  -1,
-		createdAt:           now,
+		call:                client.retries.NewCall(),
 		startedAt:           now,
 		deadline:            now + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
 	}
 	defer state.releasePermit()
-	for tryCount := 0; ; tryCount++ {
+	for {
 		batch, err := u.buildBatch(family, state.chooseRoute(), build)
 		if err != nil || batch.size == 0 {
 			return err
-		}
-		if tryCount == 0 {
-			u.startedBytes.Add(int64(batch.size))
 		}
 		if batch.route != nil {
 			u.spreader.recordBatch(batch)
 		}
 		if batch.route != nil && (batch.size < LargeBatchSize || state.acquirePermit(ctx)) {
-			failures := replicateBatch(ctx, batch, &state)
+			failures := state.sendBatch(ctx, batch)
 			if len(failures) == 0 {
+				state.call.RecordSuccess()
 				client.recordPut(batch)
 				state.hasSucceeded = true
 				return nil
@@ -65,7 +63,7 @@ const bytesPerRetryToken = 128 << 10
 func (c *Client) recordPut(batch *Batch) {
 	c.putCount.Add(1)
 	c.uploadedBytes.Add(uint64(batch.size))
-	c.retries.AddTokens(retry.Cost(1 + batch.size/bytesPerRetryToken))
+	c.retries.AddTokens(retry.Cost(batch.size / bytesPerRetryToken))
 	batch.upload.successTime.Store(int64(c.scheduler.Now()))
 	c.routes.addRoutes(batch.route)
 	for _, member := range batch.route.Members {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -25,33 +26,54 @@ const (
 	maxForwardedRewriteCount = 2
 )
 
-// replication sends one batch to the members of its partition.
-type replication struct {
-	batch *Batch
-	route *protocol.Route
-	*failover
-	headers []*protocol.BlockHeader
-	// reservations has nil for the first tries of a small batch, and for a member that runs v0.1.0.
-	reservations [block.ReplicaCount]*protocol.PutReservation
+// alternatives are the other partitions to which a put may be rewritten.
+type alternatives interface {
+	// hasRouteWithout reports whether one would remain usable if stragglers counted as failures.
+	hasRouteWithout(stragglers []putFailure) bool
+	// forgetTransientFailures and refreshRoutes may add some.
+	forgetTransientFailures()
+	refreshRoutes()
 }
 
-// replicateBatch returns no failures only if every member has made the batch durable. It does not use the payload after
-// it returns.
-func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failures []putFailure) {
-	r := &replication{batch: batch, route: batch.route, failover: state, headers: batch.encodeHeaders()}
+// replication sends one batch to the members of its partition. A client runs it for itself, or a proxy for the client.
+type replication struct {
+	client *Client
+	route  *protocol.Route
+	alternatives
+	leaseToken  []byte
+	transaction block.TransactionID
+	headers     []*protocol.BlockHeader
+	payload     [][]byte
+	size        int
+	priority    flow.Priority
+	// reservesFirst reserves a batch below LargeBatchSize too. onReserved is called once all members have.
+	reservesFirst bool
+	onReserved    func()
+	// run extends deadline by transferTime, and increments stragglerCount if it abandons a slow member.
+	deadline       time.Duration
+	stragglerCount int
+
+	// reservations has nil for a batch that is not reserved.
+	reservations [block.ReplicaCount]*protocol.PutReservation
+	transferTime time.Duration
+	// lacksContact means that no member is in contact with the catalog, so that the route must be confirmed (R5).
+	lacksContact, isForwarded, isRewritePaid bool
+}
+
+// run returns no failures only if every member has made the batch durable. It does not use the payload after it
+// returns.
+func (r *replication) run(ctx context.Context) (failures []putFailure) {
 	forwarder := noForwarder
-	if batch.size >= LargeBatchSize {
+	if r.size >= LargeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
-	} else if state.failedRefreshCount >= 0 || state.rewriteCount >= maxUnreservedTryCount ||
-		state.upload.hasFoundFullStore.Load() {
-		// Otherwise each failed try would leave a copy on the members that accept it.
+	} else if r.reservesFirst {
 		_, failures = r.reserveMembers(ctx)
 	}
 	if len(failures) == 0 {
 		failures = r.sendPayload(ctx, forwarder)
 	}
 	if len(failures) > 0 {
-		r.releaseReservations()
+		r.releaseReservations(ctx)
 		r.explainTimeouts(failures)
 	}
 	return failures
@@ -74,8 +96,8 @@ func (r *replication) explainTimeouts(failures []putFailure) {
 func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
 	return &protocol.PutBlocksRequest{
 		Store: r.route.Members[index].Store, Partition: r.route.Partition, Generation: r.route.Generation,
-		LeaseToken: r.upload.leaseToken, Blocks: r.headers, Reservation: r.reservations[index].GetId(),
-		ExpectsReads: index == r.route.FindPreferredMember(r.upload.transaction),
+		LeaseToken: r.leaseToken, Blocks: r.headers, Reservation: r.reservations[index].GetId(),
+		ExpectsReads: index == r.route.FindPreferredMember(r.transaction),
 	}
 }
 
@@ -92,8 +114,8 @@ func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failur
 	if len(failures) > 0 {
 		return noForwarder, failures
 	}
-	r.upload.isAdmitted.Store(true)
-	if slices.Contains(r.reservations[:], nil) || client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
+	r.onReserved()
+	if client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
 		return noForwarder, nil
 	}
 	return calls.answered[0], nil
@@ -101,10 +123,8 @@ func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failur
 
 // requestReservations gets a reservation from each member, or renews the one that it has.
 func (r *replication) requestReservations(ctx context.Context) (calls *memberCalls, failures []putFailure) {
-	client, maxDelay := r.client, r.computeRefusalDelay(ctx)
-	calls = &memberCalls{
-		failover: r.failover, route: r.route, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0),
-	}
+	client, maxDelay := r.client, r.computeRefusalDelay()
+	calls = &memberCalls{replication: r, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0)}
 	for index, reservation := range r.reservations {
 		if reservation.GetIsDeferred() {
 			calls.diskDelays[index] = protocol.ReservationPollTimeout
@@ -120,7 +140,7 @@ func (r *replication) requestReservations(ctx context.Context) (calls *memberCal
 			r.reservations[index] = reservation
 		case errors.Is(err, errcode.Overloaded):
 			refusals[index] = err
-		case !errors.Is(err, errcode.UnsupportedVersion):
+		default:
 			return err
 		}
 		return nil
@@ -138,16 +158,13 @@ func (r *replication) requestReservations(ctx context.Context) (calls *memberCal
 
 func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailure {
 	client := r.client
-	calls := &memberCalls{
-		failover: r.failover, route: r.route, forwarder: forwarder,
-		usualLatency: client.putLatency.estimateP95(r.batch.size),
-	}
+	calls := &memberCalls{replication: r, forwarder: forwarder, usualLatency: client.putLatency.estimateP95(r.size)}
 	for index, reservation := range r.reservations {
 		calls.diskDelays[index] = time.Duration(reservation.GetDelayMicroseconds()) * time.Microsecond
 	}
 	var lacksContact [block.ReplicaCount]bool
 	failures := calls.callMembers(ctx, func(ctx context.Context, index int) error {
-		request, payload := r.newRequest(index), r.batch.payload
+		request, payload := r.newRequest(index), r.payload
 		if index == forwarder {
 			request.ForwardTo = slices.Concat(r.reservations[:index], r.reservations[index+1:])
 		} else if forwarder != noForwarder {
@@ -160,35 +177,29 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	})
 	r.transferTime = calls.transferTimers[max(forwarder, 0)]()
 	r.deadline += r.transferTime.Truncate(time.Second)
-	switch {
-	case len(failures) == 0:
-		client.recordLatency(calls.sentAt)
-		client.putLatency.addSample(r.batch.size, calls.getElapsed())
-		if !slices.Contains(lacksContact[:], false) {
-			return r.upload.confirmRoute(ctx, r.batch)
-		}
-	case forwarder != noForwarder && ctx.Err() == nil:
-		r.recordForwardedFailure(failures[0].err)
+	r.isForwarded, r.lacksContact = forwarder != noForwarder, !slices.Contains(lacksContact[:], false)
+	if len(failures) == 0 {
+		client.putLatency.addSample(r.size, calls.getElapsed())
 	}
 	return failures
 }
 
-func (r *replication) recordForwardedFailure(err error) {
-	if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.NoResponse) {
-		return
+// computeRefusalDelay returns the longest wait for a disk that the put accepts. It leaves time for the later steps.
+func (r *replication) computeRefusalDelay() time.Duration {
+	remaining := r.deadline - r.client.scheduler.Now()
+	if limit, isLimited := putRefusalDelays[r.priority]; isLimited {
+		return max(time.Millisecond, min(limit, remaining/4))
 	}
-	if r.forwardedRewriteCount++; r.forwardedRewriteCount >= maxForwardedRewriteCount {
-		r.client.forwardsFrom.Store(int64(r.client.scheduler.Now() + forwardingPause))
-	}
+	return max(time.Millisecond, min(time.Minute, remaining/2))
 }
 
-func (r *replication) releaseReservations() {
+func (r *replication) releaseReservations(ctx context.Context) {
 	for index, reservation := range r.reservations {
 		if reservation == nil {
 			continue
 		}
 		r.client.scheduler.Go(func() {
-			ctx, cancel := r.client.scheduler.WithTimeout(r.client.lifetime, defaultProbeTimeout)
+			ctx, cancel := r.client.scheduler.WithTimeout(r.client.detachContext(ctx), defaultProbeTimeout)
 			defer cancel()
 			// If the request is lost, the reservation expires.
 			_, _ = protocol.ReleasePut.Call(ctx, r.client.caller, r.route.Members[index].Address, reservation)

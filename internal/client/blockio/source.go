@@ -20,8 +20,6 @@ type source struct {
 	isBusy, isTried bool
 	sentAt          time.Duration
 	denialCount     int
-	// isUnreachable describes the last failure.
-	isUnreachable bool
 	// reportedDelay is the wait for its disk with which the source has declined a request in this round, or 0.
 	reportedDelay time.Duration
 }
@@ -34,6 +32,7 @@ const (
 	loadedMember
 	formerMember
 	avoidedSource
+	unresponsiveSource
 )
 
 func (d *download) rankSource(s *source) sourceRank {
@@ -41,6 +40,9 @@ func (d *download) rankSource(s *source) sourceRank {
 	case s.reportedDelay > 0:
 		return loadedMember
 	case d.client.health.isAvoided(s.replica, getOperation):
+		if d.client.health.isUnresponsive(s.replica) {
+			return unresponsiveSource
+		}
 		return avoidedSource
 	case s.isMember:
 		return unaskedMember
@@ -60,8 +62,7 @@ func (d *download) takeSource() (chosen *source, maxDelay time.Duration, round i
 		return nil, 0, d.round
 	}
 	chosen = available[0].source
-	if len(available) > 1 && available[0].rank == unaskedMember && available[1].rank <= loadedMember &&
-		available[1].handshakeCount == 0 {
+	if len(available) > 1 && available[0].rank == unaskedMember && available[1].rank <= loadedMember {
 		maxDelay = max(toleratedDelay, available[1].reportedDelay) + d.roundTripTime
 	}
 	chosen.isBusy, chosen.isTried, chosen.sentAt = true, true, now
@@ -75,24 +76,17 @@ func (d *download) takeSource() (chosen *source, maxDelay time.Duration, round i
 type rankedSource struct {
 	*source
 	rank sourceRank
-	// handshakeCount is 1 if the source needs a slow handshake or has failed a probe, and otherwise 0.
-	handshakeCount int
 }
 
 // appendAvailableSources appends the sources that may be asked, best first. It requires the mutex.
 func (d *download) appendAvailableSources(available []rankedSource) []rankedSource {
 	for _, candidate := range d.sources {
 		if !candidate.isBusy && !candidate.isTried {
-			ranked := rankedSource{candidate, d.rankSource(candidate), d.client.countSlowHandshakes(candidate.replica)}
-			if ranked.rank == avoidedSource && d.client.health.isUnresponsive(candidate.replica) {
-				ranked.handshakeCount = 1
-			}
-			available = append(available, ranked)
+			available = append(available, rankedSource{candidate, d.rankSource(candidate)})
 		}
 	}
 	slices.SortStableFunc(available, func(a, b rankedSource) int {
-		return cmp.Or(cmp.Compare(a.handshakeCount, b.handshakeCount), cmp.Compare(a.rank, b.rank),
-			cmp.Compare(a.reportedDelay, b.reportedDelay))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.reportedDelay, b.reportedDelay))
 	})
 	return available
 }
@@ -108,7 +102,7 @@ func (d *download) recordDecline(declined *source, delay time.Duration) {
 // listSources returns the members from the preferred one on, then the former members.
 // A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := d.client.chooseFirstMember(route, d.selection.GetKey().Transaction)
+	preferred := route.FindPreferredMember(d.selection.GetKey().Transaction)
 	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
 	sources := make([]*source, len(replicas))
 	for i, replica := range replicas {
@@ -123,8 +117,9 @@ func (d *download) listSources(route *protocol.Route) []*source {
 	return sources
 }
 
-func (d *download) areSourcesUnreachable() bool {
+// hasUntriedSource reports whether the current round has another request.
+func (d *download) hasUntriedSource() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return !slices.ContainsFunc(d.sources, func(s *source) bool { return !s.isUnreachable })
+	return slices.ContainsFunc(d.sources, func(s *source) bool { return !s.isBusy && !s.isTried })
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // A member is a straggler once it has taken longer than all of: minStragglerDelay, peerFactor times the slowest member
@@ -22,7 +21,7 @@ const (
 	historyFactor     = 2
 	// minForwarderDelay replaces minStragglerDelay while no member of a forwarded put has answered.
 	minForwarderDelay = time.Second
-	// With the retry budget exhausted, a slow request is still duplicated after this many times the usual delay.
+	// With the retry budget exhausted, a slow request counts as failed after this many times the usual delay.
 	exhaustedBudgetFactor = 8
 	// After readmissionDelay, a straggler is a worse choice than the members that were only busy in earlier tries.
 	readmissionDelay = time.Second
@@ -40,8 +39,7 @@ type memberResult struct {
 
 // memberCalls sends one request to each member of a partition in parallel, and detects stragglers.
 type memberCalls struct {
-	*failover
-	route *protocol.Route
+	*replication
 	// usualLatency is the 95th percentile of similar calls.
 	usualLatency time.Duration
 	// forwarder is the index of the member from which the others get the payload, or noForwarder.
@@ -120,26 +118,21 @@ func (m *memberCalls) waitForMember() (memberResult, []putFailure) {
 			m.forgetTransientFailures()
 		}
 		stragglers := m.listStragglers(delay)
-		if m.hasRouteWithout(stragglers) && (limit == maxDelay || client.health.isUnresponsive(stragglers[0].member) ||
-			client.retries.TakeTokens(retry.RewriteCost)) {
+		if !m.hasRouteWithout(stragglers) {
+			continue
+		}
+		// Any other rewrite is charged as a failover.
+		isCertain := limit == maxDelay || client.health.isUnresponsive(stragglers[0].member)
+		if m.isRewritePaid = !isCertain && client.retries.TakeTokens(retry.RewriteCost); isCertain || m.isRewritePaid {
 			return memberResult{}, stragglers
 		}
 	}
 	return m.waitForMemberOrNewRoute(delay)
 }
 
-// forgetTransientFailures readmits the members that were only busy, which are now a better choice than the straggler.
-func (m *memberCalls) forgetTransientFailures() {
-	m.failures = slices.DeleteFunc(m.failures, func(failure putFailure) bool {
-		code := errcode.Classify(failure.err)
-		return code == errcode.Overloaded || code == errcode.NoResponse && !m.client.health.isUnresponsive(failure.member)
-	})
-}
-
 // computeStragglerDelay doubles with each rewrite, so a put completes even if every partition has a slow member.
 func (m *memberCalls) computeStragglerDelay() time.Duration {
 	delay := max(minStragglerDelay, peerFactor*m.getElapsed(), historyFactor*m.usualLatency)
-	delay += historyFactor * m.client.getHandshakeDelay()
 	if len(m.answered) == 0 {
 		delay = max(delay, minForwarderDelay)
 	}
@@ -175,7 +168,7 @@ func (m *memberCalls) waitForMemberOrNewRoute(delay time.Duration) (memberResult
 		if stragglers := m.listStragglers(delay); m.hasRouteWithout(stragglers) {
 			return memberResult{}, stragglers
 		}
-		m.client.writable.startRefresh()
+		m.refreshRoutes()
 	}
 }
 

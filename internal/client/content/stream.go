@@ -103,7 +103,7 @@ func (s *stream) extendWindow(ctx context.Context, held *window, offset int64, e
 		}
 		parts = s.addPartsOfSameBlocks(ctx, parts, extent, expected.End())
 		pool.holdExtent(held, extent, func() blockio.Fetch {
-			return s.client.blocks.StartFetch(s.geometry.Family, parts, expected.Length, nil)
+			return s.client.blocks.StartFetch(ctx, s.geometry.Family, parts, expected.Length, nil)
 		})
 	}
 }
@@ -166,9 +166,9 @@ func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([
 	var gate *blockio.Gate
 	releaseBudget := sync.OnceFunc(func() { c.loadBudget.release(length) })
 	if read.isSingle {
-		gate = c.blocks.NewGate(ctx, releaseBudget)
+		gate = c.blocks.NewGate(releaseBudget)
 	}
-	fetch := c.blocks.StartFetch(read.family, read.parts, read.scanLength, gate)
+	fetch := c.blocks.StartFetch(ctx, read.family, read.parts, read.scanLength, gate)
 	defer gate.Open()
 	defer fetch.Release()
 	chunks, err := read.appendChunks(ctx, make([][]byte, 0, 3), fetch)
