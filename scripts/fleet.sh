@@ -7,7 +7,7 @@
 #       runs a step on HOST, which has a copy of the directory. A step does nothing on a host of another role, so any
 #       parallel shell can send it to all hosts
 #   FLEET_DIRECTORY/fleet.sh report DIRECTORY
-#       merges and judges the archives of "collect" that are below DIRECTORY
+#       merges and judges the archives of "collect" that are below DIRECTORY, and writes each phase's breakdown there
 #
 # An inventory line is "catalog HOST", "block-server HOST RACK SERVER_COUNT", "proxy HOST RACK", "load HOST" or
 # "catalog-load HOST". Without a "load" host, the catalog runs alone.
@@ -176,14 +176,28 @@ save_profile() {
 collect_results() {
   local latency_logs=(./*.csv)
   ((${#latency_logs[@]} == 0)) || fleet reduce "${latency_logs[@]}" >latencies.json
+  [[ ! -e phases ]] || save_breakdowns
   tar -C "$log_directory" --exclude='*.'{csv,record,lock,pid} --warning=no-file-changed -c "$role/$host" |
     zstd -12 -qfo "$1/$host.tar.zst" || ((PIPESTATUS[0] == 1 && PIPESTATUS[1] == 0))
 }
 
+save_breakdowns() {
+  local name phase_workload start_time end_time
+  while read -r name phase_workload start_time end_time _; do
+    cowstore bench merge --json --from "$(format_time "$start_time")" --to "$(format_time "$end_time")" \
+      "$phase_workload"-*.csv | jq -c 'del(.timeline)' >"breakdown-$phase_workload-$name.json" &
+  done <phases
+  wait
+}
+
 report_results() {
+  local name
   load_plan "$script_directory"
   mkdir -p "$1/hosts"
   find "$1" -name '*.tar.zst' -exec tar -C "$1/hosts" -xf {} ';'
+  for name in $(find "$1/hosts" -name 'breakdown-*.json' -printf '%f\n' | sort -u); do
+    cowstore bench merge "$1"/hosts/*/*/"$name" >"$1/${name%.json}.txt" || true
+  done
   fleet report --inventory "$fleet/inventory" --timeline "$1/timeline.csv" --purge-delay "${purge_delay_s}s" \
     --garbage-deadline "${garbage_deadline_s}s" "${@:2}" "$1/hosts"
 }

@@ -103,12 +103,25 @@ has_load_started() {
   return 1
 }
 
+# create_users gives the host's load its own users, who are no administrators.
+create_users() {
+  local index path
+  mkdir -p "$data_directory/$host-users"
+  for index in $(seq "$user_count"); do
+    path=$data_directory/$host-users/$index.toml
+    [[ -e $path ]] || cowstore user add "$host-user-$index" --output "$path"
+    cowstore grant "$host-user-$index" write "/jobs-$host"
+  done >>steps.log
+}
+
 # prepare_load can be repeated. It then starts only the processes that have exited.
 prepare_load() {
   local name lock
   set_rate 0
+  create_users
   start_benchmarks "$workload" --rate "$((publish_rate * max_rate_percent / 100 / process_count + 1))" \
-    --rate-file rate --duration 1h --keep-files --files 1000 --file-size "$studio_file_size"
+    --rate-file rate --duration 1h --keep-files --files 1000 --file-size "$studio_file_size" --breakdown \
+    --users "$data_directory/$host-users" --parent "/jobs-$host"
   if [[ $role == load ]]; then
     for name in kept deleted; do
       cowstore stat "/fill-$host/$name" &>/dev/null ||

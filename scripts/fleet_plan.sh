@@ -12,6 +12,7 @@ purge_delay_s=65
 garbage_deadline_s=120
 sample_interval_s=5
 
+user_count=3
 process_count=10
 clients_per_process=25
 publish_rate=150

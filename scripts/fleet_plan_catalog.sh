@@ -1,6 +1,7 @@
 # shellcheck shell=bash disable=SC2034
 # Overrides of fleet_plan.sh for the catalog alone: 5 catalog hosts, 8 proxy hosts, 10 catalog-load hosts and a few
 # block servers for the recorders.
+user_count=10
 process_count=4
 catalog_publish_rate=600
 catalog_clients_per_process=250

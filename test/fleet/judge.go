@@ -28,10 +28,11 @@ var kinds = []struct {
 // because a load process that has ended logs no failure.
 func (r *run) isWithinLimits(p *phase, start, end int64) bool {
 	for _, kind := range kinds {
-		sum := r.latencies[p.workload+"_"+kind.name].sumInterval(start, end)
-		count, expected := float64(sum.countSuccesses()+sum.FailedCount), p.rate*kind.countPerPublish*float64(end-start)
+		sum := r.latencies.SumSeconds(p.workload+"_"+kind.name, start, end)
+		count := float64(sum.Latencies.CountOperations() + sum.FailedCount)
+		expected := p.rate * kind.countPerPublish * float64(end-start)
 		if count == 0 || count < expected-4*math.Sqrt(expected) || float64(sum.FailedCount) > maxFailedShare*count ||
-			sum.getPercentile(99) > kind.p99Limit {
+			sum.Latencies.GetPercentile(99) > kind.p99Limit {
 			return false
 		}
 	}
@@ -68,8 +69,9 @@ func (r *report) judgeBlockServers() {
 			recoveryTime-outageStart, powerLoss.start-outageStart, recoveryTime < powerLoss.end)
 	}
 	if farm := r.requirePhase("farm"); farm != nil {
-		sum := r.latencies["farm_read"].sumInterval(farm.start, farm.end)
-		r.printVerdict(sum.FailedCount == 0 && sum.countSuccesses() > 0, "farm: %d readers failed", sum.FailedCount)
+		sum := r.latencies.SumSeconds("farm_read", farm.start, farm.end)
+		r.printVerdict(sum.FailedCount == 0 && sum.Latencies.CountOperations() > 0,
+			"farm: %d readers failed", sum.FailedCount)
 	}
 	r.judgeChecks()
 }

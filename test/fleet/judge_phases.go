@@ -51,8 +51,8 @@ func (r *report) judgeRecovery(name string, maxSeconds int64) *phase {
 func (r *report) judgeFault(p *phase) {
 	faultCount := len(r.results[p.name+"_faults"])
 	for _, kind := range kinds {
-		sum := r.latencies[p.workload+"_"+kind.name].sumInterval(p.start, p.end)
-		count := sum.countSuccesses() + sum.FailedCount
+		sum := r.latencies.SumSeconds(p.workload+"_"+kind.name, p.start, p.end)
+		count := sum.Latencies.CountOperations() + sum.FailedCount
 		r.printVerdict(faultCount > 0 && count > 0 && float64(sum.FailedCount) <= maxFailedShare*float64(count),
 			"%s: %d of %d %s operations failed, after a fault on %d hosts",
 			p.name, sum.FailedCount, count, kind.name, faultCount)
@@ -63,7 +63,7 @@ func (r *report) judgeFault(p *phase) {
 func (r *report) judgeOverload(p *phase, targetRate float64) {
 	for _, kind := range kinds {
 		var timelyCount int64
-		for latency, count := range r.latencies[p.workload+"_"+kind.name].sumInterval(p.start, p.end).Histogram {
+		for latency, count := range r.latencies.SumSeconds(p.workload+"_"+kind.name, p.start, p.end).Latencies {
 			if latency <= kind.p99Limit.Microseconds() {
 				timelyCount += count
 			}

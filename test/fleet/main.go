@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 func main() {
@@ -25,9 +27,9 @@ func newReduceCommand() *cobra.Command {
 		Short: "Print the latency logs of `cowstore bench` as one histogram per second",
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
-			reduced := latencies{}
+			reduced := load.Timeline{}
 			for _, path := range paths {
-				if err := reduced.addLog(path); err != nil {
+				if err := addLatencyLog(reduced, path); err != nil {
 					return err
 				}
 			}

@@ -9,13 +9,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 const testRate = 300
 
 // newTestRun has two load hosts with one phase from second 1000 to 1020. getOutcome describes every operation.
 func newTestRun(t *testing.T, getOutcome func(host, second, index int) (latency time.Duration, isOK bool)) *run {
-	r := &run{latencies: latencies{}}
+	r := &run{latencies: load.Timeline{}}
 	for host := range 2 {
 		var log, reduced strings.Builder
 		for second := range 20 {

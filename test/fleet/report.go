@@ -39,11 +39,12 @@ func (r *report) printPhase(p *phase) {
 	}
 	fmt.Fprintln(r.output)
 	for _, kind := range kinds {
-		sum := r.latencies[p.workload+"_"+kind.name].sumInterval(p.start, p.end)
-		if rate := float64(sum.CompletedCount) / seconds; sum.countSuccesses()+sum.FailedCount > 0 {
+		sum := r.latencies.SumSeconds(p.workload+"_"+kind.name, p.start, p.end)
+		if rate := float64(sum.CompletedCount) / seconds; sum.Latencies.CountOperations()+sum.FailedCount > 0 {
 			fmt.Fprintf(r.output, "  %-7s %.0f/s (%.1f per block server host) p50=%s p99=%s max=%s succeeded=%d failed=%d\n",
-				kind.name, rate, rate/float64(len(r.hosts[roleBlockServer])), sum.getPercentile(50), sum.getPercentile(99),
-				sum.getPercentile(100), sum.countSuccesses(), sum.FailedCount)
+				kind.name, rate, rate/float64(len(r.hosts[roleBlockServer])), sum.Latencies.GetPercentile(50),
+				sum.Latencies.GetPercentile(99), sum.Latencies.GetPercentile(100), sum.Latencies.CountOperations(),
+				sum.FailedCount)
 		}
 	}
 	if p.workload != "catalog" || r.isCatalogAlone() {
@@ -87,9 +88,9 @@ func (r *run) formatTimeline() []byte {
 	for _, name := range slices.Sorted(maps.Keys(r.latencies)) {
 		seconds := slices.Sorted(maps.Keys(r.latencies[name]))
 		for second := seconds[0]; second <= seconds[len(seconds)-1]; second++ {
-			sum := r.latencies[name].sumInterval(second, second+1)
+			sum := r.latencies.SumSeconds(name, second, second+1)
 			timeline = fmt.Appendf(timeline, "%[1]s_per_s,%[2]d,%[3]d\n%[1]s_p99_ms,%[2]d,%[4]d\n%[1]s_failed,%[2]d,%[5]d\n",
-				name, second-origin, sum.CompletedCount, sum.getPercentile(99).Milliseconds(), sum.FailedCount)
+				name, second-origin, sum.CompletedCount, sum.Latencies.GetPercentile(99).Milliseconds(), sum.FailedCount)
 		}
 	}
 	for second := origin; second <= r.phases[len(r.phases)-1].end; second += windowSeconds {

@@ -11,13 +11,15 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 const roleBlockServer, roleCatalog, roleLoad, roleCatalogLoad = "block-server", "catalog", "load", "catalog-load"
 
 // run is the merged content of the hosts' log directories.
 type run struct {
-	latencies latencies
+	latencies load.Timeline
 	// phases is sorted by start.
 	phases []*phase
 	// hosts maps a role to the metrics of each of its hosts.
@@ -47,7 +49,7 @@ type sample struct {
 }
 
 func loadRun(inventoryPath, directory string) (*run, error) {
-	r := &run{latencies: latencies{}, hosts: map[string][]hostMetrics{}, results: map[string][]float64{}}
+	r := &run{latencies: load.Timeline{}, hosts: map[string][]hostMetrics{}, results: map[string][]float64{}}
 	err := visitLines(inventoryPath, func(line string) error {
 		var role, host string
 		if _, err := fmt.Sscan(line, &role, &host); err != nil {
@@ -97,9 +99,9 @@ func (r *run) addHost(role, directory string) error {
 }
 
 func (r *run) addReducedLatencies(line string) error {
-	var added latencies
+	var added load.Timeline
 	err := json.Unmarshal([]byte(line), &added)
-	r.latencies.addLatencies(added)
+	r.latencies.AddTimeline(added)
 	return err
 }
 
