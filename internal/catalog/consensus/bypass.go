@@ -30,14 +30,16 @@ type bypass struct {
 }
 
 func (e *environment) startBypass(address string) *bypass {
-	b := &bypass{envelopes: make(chan core.Envelope, maxQueuedEnvelopes)}
+	b := &bypass{envelopes: make(chan core.Envelope, maxQueuedPackets)}
 	e.workers.Go(func() {
 		for {
 			select {
 			case <-e.ctx.Done():
 				return
 			case envelope := <-b.envelopes:
-				_ = e.transmitEnvelope(e.bypassCaller, address, envelope) // The first connection has it too.
+				var duplicate packet
+				duplicate.addEnvelope(envelope)
+				_ = duplicate.transmit(e.ctx, e.bypassCaller, address) // The first connection has it too.
 			}
 		}
 	})

@@ -48,6 +48,7 @@ func TestHeartbeatsBypassALargeEntryOnlyWhileItMoves(t *testing.T) {
 				for _, message := range []*raftpb.Message{large, {Type: raftpb.MsgHeartbeat.Enum()}} {
 					e.Send("follower", core.Envelope{Header: &consensuspb.Header{}, Message: message})
 				}
+				e.flushPackets()
 				time.Sleep(100 * time.Millisecond)
 			}
 			require.Equal(t, bytesPerSecond > 0, second.callCount.Load() == 1)

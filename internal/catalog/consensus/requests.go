@@ -40,6 +40,7 @@ func (r *Replica) SetUnfitReplicas(addresses []string) {
 // RegisterHandlers registers the replicas' own methods and those that manage the membership.
 func (r *Replica) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, deliverEnvelope, r.handleEnvelope)
+	rpc.HandleWithPayload(mux, deliverEnvelopes, r.handleEnvelopes)
 	rpc.Handle(mux, openImage, r.handleOpenImage)
 	rpc.HandleWithPayload(mux, readImage, r.images.readChunk)
 	rpc.Handle(mux, protocol.ListCatalogReplicas, r.listReplicas)

@@ -6,7 +6,7 @@
 //
 //  1. Serialize all calls, including Task.Complete.
 //  2. Call Tick every TickInterval, and omit the ticks that it missed.
-//  3. Call Flush after each group of inputs.
+//  3. Call Flush after each group of inputs, and after GetFlushDelay.
 //  4. Call Stop and discard the Engine once Flush returns an error.
 package core
 
@@ -82,6 +82,7 @@ type Engine struct {
 
 	peers      peerTable
 	router     raftRouter
+	pacer      pacer
 	polls      pollExchange
 	election   election
 	transfer   leaderTransfer
@@ -124,7 +125,7 @@ func (n *Engine) createComponents(local *consensuspb.LocalState) {
 	n.peers, n.witnesses = peerTable{engine: n, processID: n.drawID()}, newWitnessTracker(n)
 	n.router.engine, n.polls.engine, n.election.engine, n.transfer.engine, n.members.engine = n, n, n, n, n
 	n.images.engine, n.status.engine, n.writer.engine, n.applier.engine, n.proposals.engine = n, n, n, n, n
-	n.reads = readQueue{engine: n, requestID: n.peers.processID}
+	n.reads, n.pacer = readQueue{engine: n, requestID: n.peers.processID}, pacer{engine: n}
 	n.truncation = truncation{
 		engine: n, checkpoints: []uint64{n.storage.applied.index}, appliedSize: n.storage.measureAppliedEntries(),
 	}
@@ -188,7 +189,7 @@ func (n *Engine) startRaft() {
 		ReadOnlyOption:            raft.ReadOnlySafe,
 		DisableProposalForwarding: true,
 		StepDownOnRemoval:         true,
-		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)},
+		Logger:                    newRaftLogger(n.config.Logger),
 	})
 	n.election.campaignTicks = n.election.drawCampaignOffset()
 	n.config.Logger.Info("started Raft", "raft_id", n.state.RaftID, "term", n.state.Term,
@@ -238,13 +239,17 @@ func (n *Engine) Flush() error {
 		n.rollbackWitness = ""
 		n.beginRecovery("block server "+name+" has seen a later catalog", true)
 	}
-	n.proposals.flushProposals()
-	n.reads.flushReads()
+	isRoundDue := n.pacer.isRoundDue()
+	n.proposals.flushProposals(isRoundDue)
+	n.reads.flushReads(isRoundDue)
 	for n.failure == nil {
 		n.processReady()
 		if !n.writer.flushWrites() {
 			break
 		}
+	}
+	if isRoundDue && n.failure == nil {
+		n.pacer.sendRound()
 	}
 	return n.failure
 }
@@ -257,8 +262,9 @@ func (n *Engine) Stop() {
 	n.raft, n.eraCheck.membership = nil, nil
 	n.election.observeRole(raft.SoftState{})
 	n.proposals.abandonProposals()
-	n.proposals.flushProposals()
-	n.reads.flushReads()
+	n.proposals.flushProposals(false)
+	n.reads.flushReads(false)
+	n.pacer.discardMessages()
 }
 
 // processReady takes Raft's output. The fields that mirror Raft's state are exact only directly after it.

@@ -35,7 +35,8 @@ type StateMachine interface {
 type Environment interface {
 	// Now reads a monotonic clock.
 	Now() time.Duration
-	// Send may lose, delay, duplicate or reorder envelopes. It must not modify them.
+	// Send may lose, delay, duplicate or reorder envelopes. It must not modify them. Consecutive ones that share a
+	// Header belong in one packet.
 	Send(address string, envelope Envelope)
 	// Submit runs the tasks of one queue in order, one at a time.
 	Submit(queue Queue, task Task)

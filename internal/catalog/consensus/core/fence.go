@@ -38,9 +38,8 @@ type heldEnvelope struct {
 // isFinalized reports whether a membership may list witnesses and leaving members, which v0.1.0 would drop.
 func (f *fence) isFinalized() bool { return f.level >= feature.Level2 }
 
-// sendEnvelope adds the generations, and sends the envelope once they are durable.
+// sendEnvelope sends the envelope once the generations in its header are durable.
 func (f *fence) sendEnvelope(address string, envelope Envelope) {
-	envelope.Header.FeatureLevel, envelope.Header.Generations = new(f.level.Encode()), f.generations
 	if f.pendingSaveCount == 0 {
 		f.engine.env.Send(address, envelope)
 	} else if len(f.held) < maxHeldEnvelopes {

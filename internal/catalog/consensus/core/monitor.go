@@ -197,13 +197,13 @@ func (m *monitor) sendPing(p *peer) {
 	ping := &consensuspb.Ping{
 		SendTime: int64(m.engine.env.Now()), Health: m.report, LossRate: p.health.outgoingLoss.computeRate(),
 	}
-	m.engine.peers.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
+	m.engine.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}})
 }
 
 func (m *monitor) handlePing(p *peer, ping *consensuspb.Ping) {
 	p.health.report, p.health.incomingLossRate = ping.Health, ping.LossRate
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
-	m.engine.peers.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
+	m.engine.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}})
 }
 
 func (m *monitor) handlePingReply(p *peer, reply *consensuspb.PingReply) {

@@ -29,6 +29,8 @@ type peer struct {
 
 	upDeadline, contactDeadline time.Duration
 
+	// outbox has the messages of the next round, all of which are for processID.
+	outbox []*raftpb.Message
 	// lastAppend is the last MsgApp that was sent.
 	lastAppend struct {
 		term, index, tick uint64
@@ -84,14 +86,22 @@ func (t *peerTable) hasContact(member *consensuspb.Member) bool {
 	return n.isSelf(member) || n.env.Now() < t.getPeer(member.Address).contactDeadline
 }
 
-// sendEnvelope addresses header to the peer's latest process.
-func (t *peerTable) sendEnvelope(p *peer, header *consensuspb.Header, message *raftpb.Message) {
+// sendHeader sends an envelope without a Raft message.
+func (t *peerTable) sendHeader(p *peer, header *consensuspb.Header) {
+	t.sendEnvelopes(p, header, []*raftpb.Message{nil})
+}
+
+// sendEnvelopes addresses header to the peer's latest process, and sends it with each message.
+func (t *peerTable) sendEnvelopes(p *peer, header *consensuspb.Header, messages []*raftpb.Message) {
 	n := t.engine
 	header.FromAddress = n.config.Address
 	header.FromProcess = t.processID
 	header.ToProcess = p.processID
 	header.Challenge, header.ChallengeResponse = p.challenge, p.challengeResponse
-	n.fence.sendEnvelope(p.address, Envelope{header, message})
+	header.FeatureLevel, header.Generations = new(n.fence.level.Encode()), n.fence.generations
+	for _, message := range messages {
+		n.fence.sendEnvelope(p.address, Envelope{header, message})
+	}
 }
 
 // Receive handles an envelope from another replica.
@@ -101,7 +111,7 @@ func (n *Engine) Receive(envelope Envelope) {
 		return
 	}
 	if !n.fence.admitHeader(envelope.Header) {
-		n.peers.sendEnvelope(p, &consensuspb.Header{}, nil) // It carries the higher generation.
+		n.peers.sendHeader(p, &consensuspb.Header{}) // It carries the higher generation.
 		return
 	}
 	p.upDeadline, p.isFirstRelease = n.env.Now()+upTimeout, envelope.Header.FeatureLevel == nil
@@ -129,12 +139,13 @@ func (t *peerTable) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 		sender := peer{
 			address: p.address, processID: header.FromProcess, challenge: p.challenge, challengeResponse: header.Challenge,
 		}
-		t.sendEnvelope(&sender, &consensuspb.Header{}, nil)
+		t.sendHeader(&sender, &consensuspb.Header{})
 		return false
 	}
 	p.challengeResponse = header.Challenge
 	if !isKnown {
 		p.processID, p.challenge, p.contactDeadline, p.health.report = header.FromProcess, n.drawID(), 0, nil
+		p.outbox = nil
 		n.monitor.sendPing(p) // It completes the handshake in the other direction.
 	}
 	return true

@@ -26,7 +26,7 @@ func (x *pollExchange) sendPolls(membership *consensuspb.Membership, poll *conse
 	for _, address := range slices.Compact(addresses) {
 		if address != n.config.Address {
 			header := &consensuspb.Header{Content: &consensuspb.Header_Poll{Poll: poll}}
-			n.peers.sendEnvelope(n.peers.getPeer(address), header, nil)
+			n.peers.sendHeader(n.peers.getPeer(address), header)
 		}
 	}
 }
@@ -48,7 +48,7 @@ func (x *pollExchange) handlePoll(p *peer, poll *consensuspb.Poll) {
 			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
 			Membership: n.storage.getCommittedMembership(), IsLeader: n.election.isLeader(), IsStale: n.fence.isStale,
 		}
-		n.peers.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}}, nil)
+		n.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}})
 	}})
 }
 

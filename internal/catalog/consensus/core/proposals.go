@@ -63,7 +63,8 @@ func (n *Engine) Propose(proposal Proposal) {
 	}
 }
 
-func (q *proposalQueue) flushProposals() {
+// flushProposals refuses the waiting proposals at once, or appends them with a round.
+func (q *proposalQueue) flushProposals(isRoundDue bool) {
 	n := q.engine
 	if len(q.waiting) == 0 {
 		return
@@ -76,7 +77,7 @@ func (q *proposalQueue) flushProposals() {
 		return
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
-	if !n.writer.hasChanges() && n.proposals.canAppend() {
+	if isRoundDue && !n.writer.hasChanges() && n.proposals.canAppend() {
 		q.appendProposals(nil, q.waiting)
 		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 	}

@@ -1,10 +1,6 @@
 package core
 
-import (
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // repeatedAppendTicks is the minimum interval between two transmissions of the same entries to one peer.
 const repeatedAppendTicks = 5
@@ -59,13 +55,13 @@ func (r *raftRouter) sendRaftMessage(message *raftpb.Message) {
 	switch {
 	case p == nil:
 	case p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp:
-		n.peers.sendEnvelope(p, &consensuspb.Header{}, message)
+		n.pacer.queueMessage(p, message)
 	case p.admitAppend(message, n.tickCount):
 		if measureEntries(message.Entries) >= largeAppendSize {
 			n.monitor.largeAppendIndex = message.GetIndex() + uint64(len(message.Entries))
 		}
 		r.delayCommit(message)
-		n.peers.sendEnvelope(p, &consensuspb.Header{}, message)
+		n.pacer.queueMessage(p, message)
 	}
 }
 
@@ -123,7 +119,7 @@ func (r *raftRouter) releaseMessages(messages []heldMessage) {
 		if held.recipient == nil {
 			_ = n.raft.Step(held.message) // It fails only if this replica is no longer a member.
 		} else if held.recipient.processID == held.processID {
-			n.peers.sendEnvelope(held.recipient, &consensuspb.Header{}, held.message)
+			n.pacer.queueMessage(held.recipient, held.message)
 		}
 	}
 }

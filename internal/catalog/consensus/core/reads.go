@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// readRequestInterval is the minimum time between two ReadIndex requests that are both in flight. Each costs a round of
-// heartbeats, so on a fast network the reads of a whole round trip share one.
-const readRequestInterval = 2 * time.Millisecond
+// readRequestInterval is the minimum time between two ReadIndex requests of a follower that are both in flight, unless
+// the second one joins other messages. It exceeds roundInterval, so that under load all do.
+const readRequestInterval = 2 * roundInterval
 
 type pendingRead struct {
 	complete func(error)
@@ -86,7 +86,8 @@ func (q *readQueue) queueLeaderRead(read pendingRead) {
 	}
 }
 
-func (q *readQueue) flushReads() {
+// flushReads refuses the waiting reads at once, or requests their index with a round.
+func (q *readQueue) flushReads(isRoundDue bool) {
 	n := q.engine
 	if len(q.waiting) == 0 {
 		return
@@ -99,8 +100,8 @@ func (q *readQueue) flushReads() {
 			return
 		}
 	}
-	isDue := len(q.requested) == 0 || n.env.Now() >= q.requestTime+readRequestInterval
-	if isDue && (isFollowing || n.GetServingTerm() != 0) {
+	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.requestTime+readRequestInterval
+	if isRoundDue && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		q.requestID++
 		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount})
 		q.waiting, q.requestTime = nil, n.env.Now()

@@ -98,9 +98,19 @@ func (s *statusReporter) isCaughtUp(member *consensuspb.Member, health *consensu
 // isReplicating reports whether a follower of this leader has all but the most recent entries.
 func (s *statusReporter) isReplicating(member *consensuspb.Member) bool {
 	n := s.engine
-	progress := n.raft.Status().Progress[member.RaftId]
+	progress := n.getProgress(member.RaftId)
 	return n.peers.hasContact(member) && progress.State == tracker.StateReplicate &&
 		progress.Match >= max(n.monitor.getEarlierCommit(), n.storage.membership.Index)
+}
+
+// getProgress is zero for an unknown ID. It allocates nothing, unlike RawNode.Status, which copies every peer's window.
+func (n *Engine) getProgress(raftID uint64) (found tracker.Progress) {
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == raftID {
+			found = progress
+		}
+	})
+	return found
 }
 
 // ListReplicas describes the members as this replica sees them.

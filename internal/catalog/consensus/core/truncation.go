@@ -90,10 +90,10 @@ func (t *truncation) findRetainedIndex() uint64 {
 	if !n.election.isLeader() {
 		return retainedIndex
 	}
-	progress := n.raft.Status().Progress
 	for _, p := range n.peers.known {
-		index := max(p.imageIndex, progress[p.raftID].Match)
-		if progress[p.raftID].Match >= max(p.imageIndex, n.monitor.getEarlierCommit()) || index < n.storage.getBaseIndex() {
+		match := n.getProgress(p.raftID).Match
+		index := max(p.imageIndex, match)
+		if match >= max(p.imageIndex, n.monitor.getEarlierCommit()) || index < n.storage.getBaseIndex() {
 			p.imageIndex = 0
 		}
 		if p.imageIndex != 0 && n.env.Now() < p.upDeadline {

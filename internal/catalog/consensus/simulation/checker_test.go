@@ -105,10 +105,10 @@ func (w *world) propose(r *replica, onComplete func(*request)) *request {
 	return proposal
 }
 
-func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Engine).Read) }
+func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Engine).Read, nil) }
 
 // startRead checks linearizability: a successful read sees every entry that any replica had applied when it began.
-func (w *world) startRead(r *replica, method func(*core.Engine, func(error))) *request {
+func (w *world) startRead(r *replica, method func(*core.Engine, func(error)), onComplete func(*request)) *request {
 	read, requiredIndex := &request{}, w.history.lastIndex
 	r.callNode(func(node *core.Engine) {
 		method(node, func(err error) {
@@ -118,6 +118,9 @@ func (w *world) startRead(r *replica, method func(*core.Engine, func(error))) *r
 			}
 			if index := r.machine.getState().Index; err == nil && index < requiredIndex {
 				w.failf("%s serves a read at index=%d that began after index=%d was applied", r.name, index, requiredIndex)
+			}
+			if onComplete != nil {
+				onComplete(read)
 			}
 		})
 	})
@@ -183,7 +186,7 @@ func (w *world) requireNoService(duration time.Duration) {
 				continue
 			}
 			reads = append(reads, w.read(r))
-			if !w.propose(r, nil).isRefused() || !w.startRead(r, (*core.Engine).ReadAsLeader).isRefused() {
+			if !w.propose(r, nil).isRefused() || !w.startRead(r, (*core.Engine).ReadAsLeader, nil).isRefused() {
 				w.failf("%s accepts a request", r.name)
 			}
 		}

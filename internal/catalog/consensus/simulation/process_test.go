@@ -24,6 +24,8 @@ type process struct {
 	node                    *core.Engine
 	startTime, lastTickTime time.Duration
 	queues                  [core.QueueCount]taskQueue
+	// flushTime is that of the last timer for GetFlushDelay.
+	flushTime time.Duration
 	// pausedEvents run in order when the pause ends.
 	pausedEvents []func()
 	// fetchResult is set once the response to FetchImage has arrived.
@@ -62,6 +64,10 @@ func (p *process) execute(input func()) {
 	if err := p.node.Flush(); err != nil {
 		r.handleFailure(err)
 		return
+	}
+	if delay := p.node.GetFlushDelay(); delay > 0 && p.flushTime != w.now+delay {
+		p.flushTime = w.now + delay
+		p.post(delay, func() {})
 	}
 	statistics := p.node.Statistics()
 	r.mayNeedRecovery = statistics.IsRecovering
