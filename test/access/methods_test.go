@@ -39,7 +39,7 @@ var methodsByCallers = map[string]string{
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
 		ForwardAuditRecord FlushAuditQueue`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
-		GetLeaderTime`,
+		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,
