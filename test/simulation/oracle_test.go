@@ -25,6 +25,7 @@ import (
 const (
 	commandOpenLease     = 10
 	commandRenewLease    = 11
+	commandBatch         = 230
 	commandReleaseLease  = 12
 	commandCommit        = 20
 	commandCommitPatches = 21
@@ -79,11 +80,18 @@ func (o *oracle) applyEntry(index uint64, command, metadata []byte) {
 	if index%syncInterval == 0 {
 		panicOnError(o.reference.machine.Sync())
 	}
-	if len(command) == 0 {
-		return
+	if len(command) > 0 {
+		o.observeCommand(index, command)
 	}
+}
+
+func (o *oracle) observeCommand(index uint64, command []byte) {
 	knownCount := len(o.protection.unpurgedVersions)
 	switch body := command[1:]; command[0] {
+	case commandBatch:
+		for batched := range state.SplitBatch(body) {
+			o.observeCommand(index, batched)
+		}
 	case commandOpenLease:
 		o.protection.openLease(decodeMessage[catalogpb.Caller](body).User)
 	case commandRenewLease:

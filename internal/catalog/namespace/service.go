@@ -139,7 +139,7 @@ func (s *Service) RenewLease(
 	if err := s.screenPins(ctx, command); err != nil {
 		return nil, err
 	}
-	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, command)
+	response, err := renewLeaseCommand.ProposeBatched(ctx, s.options.Scheduler, s.options.Database, command)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type Database struct {
 	// hasSupportedLevel saves reading a level that can no longer change.
 	hasSupportedLevel atomic.Bool
 	proposalLock      sharedLock
+	batcher           commandBatcher
 	// searchedInstallation is 1 plus the installationCount at the last search that found no costly row.
 	searchedInstallation atomic.Uint64
 }

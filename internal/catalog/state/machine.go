@@ -122,6 +122,7 @@ func Open(options Options) (*Machine, error) {
 	}
 	machine.discardEvents()
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
+	machine.registerBatchCommand()
 	machine.adjustPrefetch()
 	return machine, nil
 }
@@ -170,20 +171,22 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 }
 
 func (m *Machine) executeCommands(firstIndex uint64, commands [][]byte) []any {
-	tx := &m.tx
 	results := make([]any, len(commands))
 	for offset, command := range commands {
-		if len(command) == 0 {
-			continue
+		if len(command) > 0 {
+			results[offset] = m.executeCommand(firstIndex+uint64(offset), command)
 		}
-		tx.beginCommand(firstIndex + uint64(offset))
-		handler, ok := m.handlers[command[0]]
-		if !ok {
-			panic(fmt.Sprintf("log entry index=%d has unknown command id=%d: upgrade this replica", tx.revision, command[0]))
-		}
-		results[offset] = handler(tx, command[1:])
 	}
 	return results
+}
+
+func (m *Machine) executeCommand(index uint64, command []byte) result {
+	m.tx.beginCommand(index)
+	handler, ok := m.handlers[command[0]]
+	if !ok {
+		panic(fmt.Sprintf("log entry index=%d has unknown command id=%d: upgrade this replica", index, command[0]))
+	}
+	return handler(&m.tx, command[1:])
 }
 
 // Rewrite applies change as if it were the log entry at index. It prepares the state of a replica that has no log yet.
