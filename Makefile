@@ -2,8 +2,10 @@ export CGO_ENABLED := 0
 # Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
+INTERPRETER := $(or $(PYTHON),/usr/bin/python3)
 
-.PHONY: build release format-archive wheel test test-python lint generate
+.PHONY: build release format-archive wheel test test-quick test-bugs test-python check-release generate
+.PHONY: lint lint-go lint-python lint-shell
 
 build:
 	go build -o bin/cowstore ./cmd/cowstore
@@ -12,12 +14,25 @@ build:
 test:
 	scripts/test.sh $(TEST_FLAGS)
 
+# Lints and tests PACKAGES, or else the packages with changes since the merge base with BASE.
+BASE ?= origin/main
+test-quick:
+	go run ./test/runner -changed-since $(BASE) $(TEST_FLAGS) $(PACKAGES)
+
+test-bugs:
+	scripts/test-bugs.sh
+
 test-python: build
-	scripts/test-python.sh
+	$(INTERPRETER) -m pytest --quiet
+
+# Precedes the tag of a release.
+check-release:
+	scripts/test.sh --forbid-skips
+	scripts/test-bugs.sh
 
 # Builds dist/cowstore-*.whl with the setuptools and wheel that PYTHON already has.
 wheel:
-	$(or $(PYTHON),/usr/bin/python3) -m pip wheel --no-build-isolation --wheel-dir dist .
+	$(INTERPRETER) -m pip wheel --no-build-isolation --wheel-dir dist .
 
 # Builds dist/cowstore-VERSION-linux-GOARCH.tar.gz.
 release:
@@ -28,9 +43,21 @@ FORMAT_ARCHIVE ?= version2
 format-archive:
 	go test ./test/operations -count 1 -run 'TestStoredFormats|TestRecordedLogs' -write-archive $(FORMAT_ARCHIVE)
 
-lint:
+lint: lint-go lint-python lint-shell
+
+lint-go:
 	$(TOOL) golangci-lint run ./...
 	linter=$$($(TOOL) -n golangci-lint) && cd bench && go build -o /dev/null ./... && $$linter run ./...
+
+# E203 contradicts black's formatting of slices.
+lint-python:
+	$(INTERPRETER) -m black --check --quiet --diff python scripts test
+	$(INTERPRETER) -m flake8 --max-line-length 120 --extend-ignore E203 python scripts test
+	$(INTERPRETER) -m mypy
+
+lint-shell:
+	find .ci/run bench deploy scripts test \( -name '*.sh' -o -name '*.bash' -o -path .ci/run \) \
+		-exec shellcheck --shell bash --severity warning {} +
 
 # The catalog's busiest messages, and the files that they import, get codecs without reflection.
 ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands rows) \

@@ -1,6 +1,7 @@
 """Attributes, existing destinations and quotas."""
 
 import os
+import random
 
 import pytest
 from support import REPOSITORY, read_file, run_command
@@ -37,7 +38,7 @@ def test_attributes_round_trip(client: cowstore.Client, path: str) -> None:
 def test_quota_refuses_early_or_keeps_the_upload(client: cowstore.Client, path: str) -> None:
     client.mkdir(path)
     set_quota(path, "1MiB")
-    chunk = os.urandom(600 << 10)
+    chunk = random.Random(1).randbytes(600 << 10)
     with pytest.raises(cowstore.QuotaExceededError) as refusal, client.open(path + "/file", "wb") as file:
         file.write(chunk * 2)
     assert refusal.value.recovery_path is None

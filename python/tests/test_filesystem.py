@@ -2,9 +2,9 @@
 
 import contextlib
 import gzip
-import os
 import pathlib
 import pickle
+import random
 import unittest.mock
 from typing import Any
 
@@ -147,7 +147,7 @@ def test_symlinks(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.P
 @pytest.mark.filterwarnings("ignore:unclosed file:ResourceWarning")  # fsspec's MMapCache does not close its file.
 @pytest.mark.parametrize("cache", ["blockcache", "filecache", "simplecache"])
 def test_cache_reads_one_version(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, cache: str) -> None:
-    content = os.urandom(6 << 20)
+    content = random.Random(1).randbytes(6 << 20)
     filesystem.pipe(path, content)
     with fsspec.open(f"{cache}::cowstore://{path}", **{cache: {"cache_storage": str(tmp_path)}}) as file:
         start = file.read(10)

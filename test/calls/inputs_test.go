@@ -1,7 +1,6 @@
 package calls_test
 
 import (
-	"crypto/rand"
 	"errors"
 	"flag"
 	"fmt"
@@ -56,7 +55,7 @@ func (f *fixture) isAbsent(path string) bool {
 func (f *fixture) createRandomFile(path string, offset, length int64) {
 	if f.isAbsent(path) {
 		f.commitTransaction(func(transaction *cowstore.Transaction) error {
-			return f.stageFile(transaction, path, offset, io.LimitReader(rand.Reader, length))
+			return f.stageFile(transaction, path, offset, io.LimitReader(clustertest.NewContentReader(), length))
 		})
 	}
 }
@@ -76,7 +75,7 @@ func (f *fixture) createDirectory(path string, fileCount int) {
 }
 
 func (f *fixture) stageSmallFile(transaction *cowstore.Transaction, path string) error {
-	return f.stageFile(transaction, path, 0, io.LimitReader(rand.Reader, smallSize))
+	return f.stageFile(transaction, path, 0, io.LimitReader(clustertest.NewContentReader(), smallSize))
 }
 
 func (f *fixture) stageFile(transaction *cowstore.Transaction, path string, offset int64, content io.Reader) error {

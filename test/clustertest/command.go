@@ -40,7 +40,8 @@ func Main(m Runner) {
 }
 
 func buildExecutable(directory string) error {
-	flag.StringVar(&Executable, "executable", "", "absolute path of a cowstore binary to use instead of building one")
+	flag.StringVar(&Executable, "executable", os.Getenv("COWSTORE_TEST_EXECUTABLE"),
+		"absolute path of a cowstore binary to use instead of building one")
 	if flag.Parse(); Executable != "" {
 		return nil
 	}

@@ -164,7 +164,7 @@ func TestSignalEndsACallThatWaitsForTheCluster(t *testing.T) {
 	m.putContent("a", "content")
 	m.signalNodes(devcluster.RoleBlockServer, unix.SIGSTOP)
 	defer m.signalNodes(devcluster.RoleBlockServer, unix.SIGCONT)
-	for _, operands := range []string{"if=a iflag=direct", "if=/dev/urandom of=b count=1 conv=fsync"} {
+	for _, operands := range []string{"if=a iflag=direct", "if=/bin/sh of=b count=1 conv=fsync"} {
 		status := m.runScript("timeout 1 dd status=none " + operands + " || echo $?")
 		require.True(t, strings.HasSuffix(status, "124"), status)
 	}

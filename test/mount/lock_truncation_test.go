@@ -2,7 +2,7 @@ package mount_test
 
 import (
 	"cmp"
-	"crypto/rand"
+	"encoding/hex"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // truncateBeforeLock opens name with O_TRUNC and calls requestLock. docs/guide/locks.md requires that request within 1
@@ -68,7 +70,7 @@ func testTruncationBeforeLock(t *testing.T, m *mount) {
 	for _, textCount := range []int{1, 1000, 10_000} {
 		var old strings.Builder
 		for range textCount {
-			old.WriteString(rand.Text())
+			old.WriteString(hex.EncodeToString(clustertest.GenerateContent(13)))
 		}
 		for kind, edit := range listHolderEdits(t, old.String()) {
 			runSaves := func(holderMount, waiterMount *mount, isEditFirst bool) string {

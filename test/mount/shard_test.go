@@ -16,16 +16,14 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-var isShard = flag.Bool("is-shard", false, "run the selected tests in this process")
-
-// shardRunner divides the tests among shardCount concurrent child processes. In one process, the
-// programs that a test starts would inherit the other tests' descriptors.
+// shardRunner divides the tests among shardCount concurrent child processes, unless -run selects some. In one process,
+// the programs that a test starts would inherit the other tests' descriptors.
 type shardRunner struct{ tests *testing.M }
 
 const shardCount = 4
 
 func (r shardRunner) Run() int {
-	if *isShard || getFlag("test.bench") != "" || getFlag("test.list") != "" {
+	if getFlag("test.run") != "" || getFlag("test.bench") != "" || getFlag("test.list") != "" {
 		return r.tests.Run()
 	}
 	names, err := runChild("-test.list=^Test")
@@ -41,27 +39,21 @@ func (r shardRunner) Run() int {
 }
 
 func runShard(shardIndex int, names []string) error {
-	var otherNames []string
-	for index, name := range names {
-		if index%shardCount != shardIndex {
-			otherNames = append(otherNames, "^"+name+"$")
-		}
+	var shardNames []string
+	for index := shardIndex; index < len(names); index += shardCount {
+		shardNames = append(shardNames, names[index])
 	}
-	output, err := runChild("-test.skip=" + extendSkipPattern(strings.Join(otherNames, "|")))
+	output, err := runChild("-test.run=^(" + strings.Join(shardNames, "|") + ")$")
 	fmt.Print(output)
 	return err
 }
 
 func runChild(flags ...string) (string, error) {
 	command := exec.Command(os.Args[0], slices.Concat(os.Args[1:], flags,
-		[]string{"-test.testlogfile=", "-executable=" + clustertest.Executable, "-is-shard"})...)
+		[]string{"-test.testlogfile=", "-executable=" + clustertest.Executable})...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	output, err := command.CombinedOutput()
 	return string(output), err
 }
 
 func getFlag(name string) string { return flag.Lookup(name).Value.String() }
-
-func extendSkipPattern(pattern string) string {
-	return strings.TrimSuffix(pattern+"|"+getFlag("test.skip"), "|")
-}

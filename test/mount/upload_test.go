@@ -95,7 +95,8 @@ func testCopyIsClone(t *testing.T, m *mount) {
 	if m.runScript("cp --version | grep -c ') [0-8]\\.' || true") != "0" {
 		t.Skip("cp uses copy_file_range from coreutils 9.0 on")
 	}
-	m.startPeer().runScript("head -c 1M /dev/urandom > a; truncate -s 9G a; echo end >> a; echo old > existing")
+	m.startPeer().runScript(
+		"seq 200000 > a; truncate -s 1M a; truncate -s 9G a; echo end >> a; echo old > existing")
 	require.Equal(t, "end\nend", m.runScript("cp a b; cp a existing; cmp -n 2M a b; tail -qc 4 b existing"))
 	require.Equal(t, 2, m.countVersions("existing"))
 	require.Zero(t, m.stop())

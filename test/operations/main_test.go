@@ -3,7 +3,6 @@
 package operations_test
 
 import (
-	"crypto/rand"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -54,8 +53,7 @@ func startFixture(t *testing.T, blockServerCount int, settings ...string) *fixtu
 
 // putFile stores random content and returns its version.
 func (f *fixture) putFile(path string, blockCount int) uint64 {
-	content := make([]byte, blockCount*clustertest.BlockSize)
-	rand.Read(content)
+	content := clustertest.GenerateContent(blockCount * clustertest.BlockSize)
 	localPath := filepath.Join(f.t.TempDir(), "content")
 	require.NoError(f.t, os.WriteFile(localPath, content, 0o600))
 	var info struct{ Version uint64 }

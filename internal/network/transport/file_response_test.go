@@ -3,7 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -20,7 +20,7 @@ import (
 func TestFileResponseHasTheRangeOrFails(t *testing.T) {
 	const offset, runLength, gapLength = 77, 50_000, 4
 	content, path := make([]byte, 9<<20), filepath.Join(t.TempDir(), "segment")
-	_, _ = rand.Read(content)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	stored := bytes.Join(slices.Collect(slices.Chunk(content[offset:], runLength)), make([]byte, gapLength))
 	require.NoError(t, os.WriteFile(path, slices.Concat(content[:offset], stored), 0o600))
 	file, err := os.Open(path)

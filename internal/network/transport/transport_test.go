@@ -4,11 +4,11 @@ import (
 	"bufio"
 	"bytes"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"testing"
 	"time"
@@ -115,7 +115,7 @@ func TestConcurrentCallsKeepTheirPayloadAndIdentity(t *testing.T) {
 		for index := range 200 {
 			calls.Go(func() error {
 				sent := make([]byte, []int{0, 1, 4095, 70_000, 1<<20 + 3}[index%5])
-				_, _ = rand.Read(sent)
+				_, _ = rand.NewChaCha8([32]byte{byte(index)}).Read(sent)
 				parts := [][]byte{sent[:len(sent)/3], sent[len(sent)/3:]}
 				response, echo, err := echoMethod.CallWithPayload(t.Context(), client, server.address, nil, parts)
 				if err == nil && (response.Name != artist.Name || len(sent) > 0 && !bytes.Equal(sent, echo.Bytes)) {
