@@ -92,6 +92,11 @@ func applySetSettings(tx *state.Tx, request *protocol.SetSettingsRequest) (*prot
 			return nil, err
 		}
 	}
+	if name := settings.DirectTransferSizeName; settings.HasName(request.Assignments, name) {
+		if err := state.GetLevel(tx).Require(feature.Level3, "the setting "+name); err != nil {
+			return nil, err
+		}
+	}
 	updated, err := GetSettings(tx).Update(request.Assignments)
 	if err != nil {
 		return nil, err

@@ -227,10 +227,11 @@ type Settings struct {
 	RepairDelay   int64                  `protobuf:"varint,7,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
 	ScrubInterval int64                  `protobuf:"varint,8,opt,name=scrub_interval,json=scrubInterval,proto3" json:"scrub_interval,omitempty"`
 	// These are absent at their defaults, which are therefore part of the stored format.
-	UserMetadataLimit uint64 `protobuf:"varint,9,opt,name=user_metadata_limit,json=userMetadataLimit,proto3" json:"user_metadata_limit,omitempty"`
-	UserLeaseLimit    uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	UserMetadataLimit  uint64 `protobuf:"varint,9,opt,name=user_metadata_limit,json=userMetadataLimit,proto3" json:"user_metadata_limit,omitempty"`
+	UserLeaseLimit     uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
+	DirectTransferSize uint64 `protobuf:"varint,11,opt,name=direct_transfer_size,json=directTransferSize,proto3" json:"direct_transfer_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -329,6 +330,13 @@ func (x *Settings) GetUserMetadataLimit() uint64 {
 func (x *Settings) GetUserLeaseLimit() uint64 {
 	if x != nil {
 		return x.UserLeaseLimit
+	}
+	return 0
+}
+
+func (x *Settings) GetDirectTransferSize() uint64 {
+	if x != nil {
+		return x.DirectTransferSize
 	}
 	return 0
 }
@@ -474,7 +482,7 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"block_size\x18\x03 \x01(\rR\tblockSize\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\rR\x06height\x12\x16\n" +
 	"\x06fanout\x18\x05 \x01(\rR\x06fanout\x12\x16\n" +
-	"\x06family\x18\x06 \x01(\x04R\x06family\"\xf9\x02\n" +
+	"\x06family\x18\x06 \x01(\x04R\x06family\"\xab\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x01 \x01(\rR\tblockSize\x12%\n" +
@@ -487,7 +495,8 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"\x0escrub_interval\x18\b \x01(\x03R\rscrubInterval\x12.\n" +
 	"\x13user_metadata_limit\x18\t \x01(\x04R\x11userMetadataLimit\x12(\n" +
 	"\x10user_lease_limit\x18\n" +
-	" \x01(\x04R\x0euserLeaseLimit\"9\n" +
+	" \x01(\x04R\x0euserLeaseLimit\x120\n" +
+	"\x14direct_transfer_size\x18\v \x01(\x04R\x12directTransferSize\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x01\n" +

@@ -19,6 +19,8 @@ const (
 	blockSizeName         = "block_size"
 	userMetadataLimitName = "user_metadata_limit"
 	userLeaseLimitName    = "user_lease_limit"
+	// DirectTransferSizeName is a setting of feature level 3.
+	DirectTransferSizeName = "direct_transfer_size"
 )
 
 type durationField struct {
@@ -45,7 +47,8 @@ func (s Settings) List() []Assignment {
 		assignments = append(assignments, Assignment{field.name, units.FormatDuration(*field.value)})
 	}
 	return append(assignments, Assignment{userMetadataLimitName, formatExactSize(s.UserMetadataLimit)},
-		Assignment{userLeaseLimitName, strconv.FormatUint(s.UserLeaseLimit, 10)})
+		Assignment{userLeaseLimitName, strconv.FormatUint(s.UserLeaseLimit, 10)},
+		Assignment{DirectTransferSizeName, formatExactSize(uint64(s.DirectTransferSize))})
 }
 
 func formatExactSize(size uint64) string {
@@ -92,6 +95,14 @@ func FindUserLimit(assignments []string) string {
 	return ""
 }
 
+// HasName reports whether one of assignments sets the named setting.
+func HasName(assignments []string, name string) bool {
+	return slices.ContainsFunc(assignments, func(assignment string) bool {
+		assigned, _, _ := strings.Cut(assignment, "=")
+		return normalizeName(assigned) == name
+	})
+}
+
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // Update returns the settings of an existing cluster with the NAME=VALUE assignments applied.
@@ -123,6 +134,10 @@ func (s *Settings) setValue(name, value string) error {
 		size, err := units.ParseSize(value)
 		s.BlockSize = int(size)
 		return err
+	case DirectTransferSizeName:
+		size, err := units.ParseSize(value)
+		s.DirectTransferSize = int(size)
+		return err
 	case userMetadataLimitName:
 		size, err := units.ParseSize(value)
 		s.UserMetadataLimit = uint64(size)
@@ -147,6 +162,6 @@ func (s *Settings) setValue(name, value string) error {
 		}
 		names = append(names, field.name)
 	}
-	names = append(names, userMetadataLimitName, userLeaseLimitName)
+	names = append(names, userMetadataLimitName, userLeaseLimitName, DirectTransferSizeName)
 	return errcode.InvalidArgument.Errorf("unknown name, expected one of %s", strings.Join(names, ", "))
 }

@@ -22,6 +22,10 @@ const (
 
 	defaultUserMetadataLimit = 64 << 30
 	defaultUserLeaseLimit    = 100_000
+	// At defaultDirectTransferSize, a proxy's hop takes about as much CPU time as a handshake.
+	defaultDirectTransferSize = 512 << 10
+	// MaxDirectTransferSize bounds the data of one request to a proxy.
+	MaxDirectTransferSize = 16 << 20
 )
 
 // Settings are stored in the catalog. docs/reference/configuration.md describes each one.
@@ -37,6 +41,8 @@ type Settings struct {
 
 	UserMetadataLimit uint64
 	UserLeaseLimit    uint64
+
+	DirectTransferSize int
 }
 
 // Default returns the settings of a production cluster.
@@ -53,6 +59,8 @@ func Default() Settings {
 
 		UserMetadataLimit: defaultUserMetadataLimit,
 		UserLeaseLimit:    defaultUserLeaseLimit,
+
+		DirectTransferSize: defaultDirectTransferSize,
 	}
 }
 
@@ -70,6 +78,8 @@ func Decode(message *protocol.Settings) Settings {
 
 		UserMetadataLimit: cmp.Or(message.GetUserMetadataLimit(), defaultUserMetadataLimit),
 		UserLeaseLimit:    cmp.Or(message.GetUserLeaseLimit(), defaultUserLeaseLimit),
+
+		DirectTransferSize: int(cmp.Or(message.GetDirectTransferSize(), defaultDirectTransferSize)),
 	}
 }
 
@@ -87,6 +97,8 @@ func (s Settings) Encode() *protocol.Settings {
 
 		UserMetadataLimit: omitDefault(s.UserMetadataLimit, defaultUserMetadataLimit),
 		UserLeaseLimit:    omitDefault(s.UserLeaseLimit, defaultUserLeaseLimit),
+
+		DirectTransferSize: omitDefault(uint64(s.DirectTransferSize), defaultDirectTransferSize),
 	}
 }
 
@@ -126,6 +138,8 @@ func (s Settings) validate() error {
 	case s.UserMetadataLimit == 0 || s.UserLeaseLimit == 0:
 		return invalid("user_metadata_limit=%d and user_lease_limit=%d must both be above 0",
 			s.UserMetadataLimit, s.UserLeaseLimit)
+	case s.DirectTransferSize < 1 || s.DirectTransferSize > MaxDirectTransferSize:
+		return invalid("direct_transfer_size=%d must be from 1B to 16MiB", s.DirectTransferSize)
 	}
 	return s.checkDelay(s.CycleInterval, "cycle_interval")
 }

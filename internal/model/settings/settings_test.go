@@ -10,10 +10,11 @@ import (
 )
 
 func TestAssignmentsAcceptUsualSpellings(t *testing.T) {
-	parsed, err := New([]string{"BLOCK_SIZE = 64 kib", "retention=0", "scrub_interval=7D", "lease_ttl=1m 30s"})
+	parsed, err := New([]string{"BLOCK_SIZE = 64 kib", "retention=0", "scrub_interval=7D", "lease_ttl=1m 30s",
+		"direct_transfer_size=8KiB"})
 	require.NoError(t, err)
 	expected := Default()
-	expected.BlockSize = 65536
+	expected.BlockSize, expected.DirectTransferSize = 65536, 8192
 	expected.Retention = 0
 	expected.ScrubInterval = 7 * 24 * time.Hour
 	expected.LeaseTTL = 90 * time.Second
