@@ -240,8 +240,9 @@ func (n *Engine) Flush() error {
 		n.beginRecovery("block server "+name+" has seen a later catalog", true)
 	}
 	isRoundDue := n.pacer.isRoundDue()
-	n.proposals.flushProposals(isRoundDue)
-	n.reads.flushReads(isRoundDue)
+	mayStartRequests := isRoundDue && !n.transfer.probe.isRunning()
+	n.proposals.flushProposals(mayStartRequests)
+	n.reads.flushReads(mayStartRequests)
 	for n.failure == nil {
 		n.processReady()
 		if !n.writer.flushWrites() {

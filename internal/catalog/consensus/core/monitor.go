@@ -49,10 +49,12 @@ type peerHealth struct {
 	report *consensuspb.Health
 	// roundTripTime is the minimum of the last period that had a ping reply. Load adds delay to some round trips, but a
 	// slow link adds it to all.
-	roundTripTime    time.Duration
-	lastReplyTime    time.Duration
-	outgoingLoss     lossMeter
-	incomingLossRate float64
+	roundTripTime time.Duration
+	// probedRoundTripTime is the minimum since the start of the last loadProbe.
+	probedRoundTripTime time.Duration
+	lastReplyTime       time.Duration
+	outgoingLoss        lossMeter
+	incomingLossRate    float64
 	// fasterPeriods are the last consecutive periods, up to slowPeriodCount, in which the peer was the faster one.
 	fasterPeriods []periodReports
 }
@@ -79,8 +81,9 @@ func (m *monitor) tickMonitor(cpuTime time.Duration) {
 		m.finishPeriod(now)
 		n.transfer.replaceSlowLeader()
 	}
+	n.transfer.tickLoadProbe(now)
 	// The pings of the first tick complete the handshakes before the first campaign.
-	if isPeriodOver || n.tickCount%pingTicks == 1 {
+	if isPeriodOver || n.tickCount%pingTicks == 1 || n.transfer.probe.isRunning() {
 		for _, member := range n.status.getNewestMembership().GetMembers() {
 			if !n.isSelf(member) {
 				m.sendPing(n.peers.getPeer(member.Address))
@@ -176,12 +179,18 @@ func (m *monitor) measureWriteLatency(now time.Duration) (latency time.Duration,
 }
 
 func (m *monitor) measureQuorumRoundTrip(now time.Duration) time.Duration {
+	return m.computeQuorumTime(func(health *peerHealth) time.Duration {
+		return max(health.roundTripTime, now-health.lastReplyTime-healthPeriod)
+	})
+}
+
+// computeQuorumTime returns the time within which a majority answers, given that of each other voter.
+func (m *monitor) computeQuorumTime(getTime func(*peerHealth) time.Duration) time.Duration {
 	n := m.engine
 	times := []time.Duration{0}
 	for _, member := range n.storage.membership.GetMembers() {
 		if member.IsVoter() && !n.isSelf(member) {
-			health := &n.peers.getPeer(member.Address).health
-			times = append(times, max(health.roundTripTime, now-health.lastReplyTime-healthPeriod))
+			times = append(times, getTime(&n.peers.getPeer(member.Address).health))
 		}
 	}
 	return computeMedian(times)
@@ -213,4 +222,5 @@ func (m *monitor) handlePingReply(p *peer, reply *consensuspb.PingReply) {
 		health.roundTripTime = sample
 	}
 	health.lastReplyTime = now
+	m.engine.transfer.probe.observePingReply(health, time.Duration(reply.SendTime), sample)
 }

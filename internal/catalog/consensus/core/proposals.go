@@ -63,8 +63,8 @@ func (n *Engine) Propose(proposal Proposal) {
 	}
 }
 
-// flushProposals refuses the waiting proposals at once, or appends them with a round.
-func (q *proposalQueue) flushProposals(isRoundDue bool) {
+// flushProposals refuses the waiting proposals at once, or appends them if mayStart.
+func (q *proposalQueue) flushProposals(mayStart bool) {
 	n := q.engine
 	if len(q.waiting) == 0 {
 		return
@@ -77,7 +77,7 @@ func (q *proposalQueue) flushProposals(isRoundDue bool) {
 		return
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
-	if isRoundDue && !n.writer.hasChanges() && n.proposals.canAppend() {
+	if mayStart && !n.writer.hasChanges() && n.proposals.canAppend() {
 		q.appendProposals(nil, q.waiting)
 		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 	}

@@ -86,8 +86,8 @@ func (q *readQueue) queueLeaderRead(read pendingRead) {
 	}
 }
 
-// flushReads refuses the waiting reads at once, or requests their index with a round.
-func (q *readQueue) flushReads(isRoundDue bool) {
+// flushReads refuses the waiting reads at once, or requests their index if mayStart.
+func (q *readQueue) flushReads(mayStart bool) {
 	n := q.engine
 	if len(q.waiting) == 0 {
 		return
@@ -101,7 +101,7 @@ func (q *readQueue) flushReads(isRoundDue bool) {
 		}
 	}
 	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.requestTime+readRequestInterval
-	if isRoundDue && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
+	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		q.requestID++
 		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount})
 		q.waiting, q.requestTime = nil, n.env.Now()

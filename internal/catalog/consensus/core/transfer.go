@@ -38,6 +38,7 @@ type leaderTransfer struct {
 	// inheritedLimitEnd is transferInterval after this replica took over from a slow leader.
 	inheritedLimitEnd time.Duration
 	backoff           roundTripBackoff
+	probe             loadProbe
 	unfitAddresses    []string
 }
 
@@ -53,7 +54,26 @@ func (t *leaderTransfer) replaceSlowLeader() {
 		t.compareWithPeer(p)
 	}
 	isLimited := now < t.inheritedLimitEnd && !n.monitor.report.IsLowOnSpace && !t.isWriteStalled()
-	if now >= t.nextTransferTime && !isLimited && t.transferToFastest(true) {
+	if now < t.nextTransferTime || isLimited || t.probe.isRunning() {
+		return
+	}
+	if target := t.findFastestFollower(true); target != nil && t.isLoadPossibleCause(target) {
+		t.beginLoadProbe(now)
+	} else {
+		t.transferFromSlowLeader(now)
+	}
+}
+
+// isLoadPossibleCause reports whether the leader's link has a queue, and nothing else makes it slower than target.
+func (t *leaderTransfer) isLoadPossibleCause(target *consensuspb.Member) bool {
+	periods := t.engine.peers.getPeer(target.Address).health.fasterPeriods
+	last := periods[len(periods)-1]
+	return last.own.RoundTripTime > last.other.RoundTripTime*2+int64(latencyMargin) &&
+		!last.own.IsLowOnSpace && !t.hasSlowDiskOrCPU(periods)
+}
+
+func (t *leaderTransfer) transferFromSlowLeader(now time.Duration) {
+	if t.transferToFastest(true) {
 		// Proposals wait during a transfer, so one that fails must not be repeated at once.
 		t.transferDeadline = now + checkQuorumTicks*TickInterval
 		t.nextTransferTime = t.transferDeadline + slowPeriodCount*healthPeriod
@@ -111,21 +131,31 @@ func (t *leaderTransfer) isSlowerIn(periods ...periodReports) bool {
 		return own.IsLowOnSpace
 	}
 	isLinkSaturated := m.periodStart < m.linkSaturationEnd
-	if !isLinkSaturated && losesPackets(own) != losesPackets(other) {
-		return losesPackets(own)
+	isLossExplained := isLinkSaturated || m.isSaturated() || m.periodStart < t.backoff.lossToleranceEnd
+	if !isLossExplained && losesPackets(own) && !losesPackets(other) {
+		return true
 	}
-	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
-	margin := int64(latencyMargin + 2*m.schedulingDelay)
-	ownLatency, otherLatency := findExtremes(periods, (*consensuspb.Health).GetWriteLatency)
-	hasSlowDisk := m.hasWritten && ownLatency > otherLatency*3/2+margin
+	if !isLinkSaturated && losesPackets(other) && !losesPackets(own) {
+		return false
+	}
 	ownRoundTrip, otherRoundTrip := findExtremes(periods, (*consensuspb.Health).GetRoundTripTime)
-	hasSlowLink := !isLinkSaturated && ownRoundTrip > max(otherRoundTrip*2+margin, t.backoff.toleratedRoundTrip)
-	ownStallTime, otherStallTime := findExtremes(periods, (*consensuspb.Health).GetStallTime)
-	hasSlowCPU := ownStallTime > otherStallTime*3+int64(stallMargin)
-	isSaturated := m.periodStart < m.saturationEnd
-	hasSlowResource := hasSlowCPU || (!isSaturated && (hasSlowDisk || hasSlowLink))
-	return hasSlowResource && sumDelays(own) > sumDelays(other)
+	hasSlowLink := !isLinkSaturated && !m.isSaturated() &&
+		ownRoundTrip > max(otherRoundTrip*2+m.computeMargin(), t.backoff.toleratedRoundTrip)
+	return (hasSlowLink || t.hasSlowDiskOrCPU(periods)) && sumDelays(own) > sumDelays(other)
 }
+
+func (t *leaderTransfer) hasSlowDiskOrCPU(periods []periodReports) bool {
+	m := &t.engine.monitor
+	ownLatency, otherLatency := findExtremes(periods, (*consensuspb.Health).GetWriteLatency)
+	ownStallTime, otherStallTime := findExtremes(periods, (*consensuspb.Health).GetStallTime)
+	return m.hasWritten && !m.isSaturated() && ownLatency > otherLatency*3/2+m.computeMargin() ||
+		ownStallTime > otherStallTime*3+int64(stallMargin)
+}
+
+func (m *monitor) isSaturated() bool { return m.periodStart < m.saturationEnd }
+
+// computeMargin allows for the time in a busy process's run queue, which says nothing about its disk or link.
+func (m *monitor) computeMargin() int64 { return int64(latencyMargin + 2*m.schedulingDelay) }
 
 func findExtremes(periods []periodReports, getDelay func(*consensuspb.Health) int64) (ownMinimum, otherMaximum int64) {
 	ownMinimum = math.MaxInt64
@@ -160,13 +190,13 @@ func (n *Engine) SetUnfitReplicas(addresses []string) {
 	}
 }
 
-func (t *leaderTransfer) transferToFastest(mustBeFaster bool) bool {
+// findFastestFollower returns nil if this replica does not lead, or no follower qualifies.
+func (t *leaderTransfer) findFastestFollower(mustBeFaster bool) (target *consensuspb.Member) {
 	n := t.engine
 	if !n.election.isLeader() {
-		return false
+		return nil
 	}
 	acceptsUnfit := mustBeFaster && t.isWriteStalled()
-	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {
 		if n.isSelf(member) || !acceptsUnfit && slices.Contains(t.unfitAddresses, member.Address) {
@@ -179,11 +209,16 @@ func (t *leaderTransfer) transferToFastest(mustBeFaster bool) bool {
 			target, targetReport = member, health.report
 		}
 	}
+	return target
+}
+
+func (t *leaderTransfer) transferToFastest(mustBeFaster bool) bool {
+	n, target := t.engine, t.findFastestFollower(mustBeFaster)
 	if target == nil {
 		return false
 	}
 	n.config.Logger.Warn("transferring leadership", "target", target.Name, "own_health", n.monitor.report,
-		"target_health", targetReport)
+		"target_health", n.peers.getPeer(target.Address).health.report)
 	n.statistics.TransferCount++
 	n.raft.TransferLeader(target.RaftId)
 	return true

@@ -22,6 +22,13 @@ type roundTripBackoff struct {
 	// toleratedRoundTrip is the round-trip time up to which this replica does not count as slow. It is 0 after endTime.
 	toleratedRoundTrip int64
 	endTime            time.Duration
+	// Until lossToleranceEnd, lost segments are attributed to the load that a loadProbe has found.
+	lossToleranceEnd time.Duration
+}
+
+// tolerateRoundTrip takes a round-trip time that load is known to have caused.
+func (b *roundTripBackoff) tolerateRoundTrip(roundTripTime int64, now time.Duration) {
+	b.toleratedRoundTrip, b.endTime = loadVariationFactor*roundTripTime, now+roundTripBackoffDuration
 }
 
 // updateRoundTripBackoff runs at the end of each health period.
@@ -36,7 +43,7 @@ func (t *leaderTransfer) updateRoundTripBackoff(now time.Duration) {
 			n.monitor.saturationEnd = max(n.monitor.saturationEnd, b.lastFollowTime+reconnectionTime)
 		}
 		if b.hasPredecessorRecovered(now) {
-			b.toleratedRoundTrip, b.endTime = loadVariationFactor*b.predecessorRoundTrip, now+roundTripBackoffDuration
+			b.tolerateRoundTrip(b.predecessorRoundTrip, now)
 		} else if now-b.lastFollowTime < transferInterval {
 			// The predecessor may still be draining its load.
 			b.toleratedRoundTrip = max(b.toleratedRoundTrip, loadVariationFactor*b.predecessorRoundTrip)

@@ -335,3 +335,32 @@ func TestSnapshotThatOutlastsTruncationsIsNotRepeated(t *testing.T) {
 	w.requireProgress(a, b, c)
 	require.EqualValues(t, 1, c.getStatistics().SnapshotCount)
 }
+
+func TestLeaderWhoseLoadFillsItsLinkStays(t *testing.T) {
+	for _, queueDelay := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
+		for _, retransmissionPercent := range []uint32{0, 5} {
+			t.Run(fmt.Sprintf("queue_delay=%s/loss=%d%%", queueDelay, retransmissionPercent), func(t *testing.T) {
+				w := startWorld(t, 5)
+				load := w.startLoad()
+				w.fillLinkOfLoadedLeader(queueDelay, retransmissionPercent)
+				require.Positive(t, load.countCommits(150*time.Second))
+				require.EqualValues(t, 1, w.counts["election"])
+				slowdowns["fsync+500ms"](w.findLeader())
+				w.runFor(5 * time.Second)
+				require.EqualValues(t, 2, w.counts["election"])
+			})
+		}
+	}
+}
+
+// fillLinkOfLoadedLeader gives the leader's link a queue while entries are uncommitted. It then drains in real time.
+func (w *world) fillLinkOfLoadedLeader(queueDelay time.Duration, retransmissionPercent uint32) {
+	const interval = 5 * time.Millisecond
+	for _, r := range w.replicas {
+		r.queueDelay, r.retransmissionPercent = max(r.queueDelay-interval, 0), 0
+		if statistics := r.getStatistics(); statistics.IsLeader && statistics.CommitIndex < statistics.DurableIndex {
+			r.queueDelay, r.retransmissionPercent = queueDelay, retransmissionPercent
+		}
+	}
+	w.schedule(interval, func() { w.fillLinkOfLoadedLeader(queueDelay, retransmissionPercent) })
+}
