@@ -62,7 +62,7 @@ func (w *workspace) planGoTests(stage goStage) job {
 func (w *workspace) planPackage(stage goStage, directory string) job {
 	policy, name := getShardPolicy(directory), stage.name+" "+directory
 	if stage.hasRaceDetector {
-		policy.rank = min(policy.rank, rankRaceTest)
+		policy.rank, policy.testsPerShard = min(policy.rank, rankRaceTest), min(policy.testsPerShard, raceTestsPerShard)
 	}
 	program := w.getProgramPath(stage, strings.ReplaceAll(directory, "/", "_")+".test")
 	return job{stage: "build", name: name, rank: rankBuild, slotCount: 1, run: func(ctx context.Context, _ int) outcome {

@@ -20,6 +20,8 @@ const (
 // buildSlotCount is for a compiler or a linter, which uses many cores until its cache is warm.
 const buildSlotCount = 4
 
+const raceTestsPerShard = 4
+
 // shardPolicy says how the tests of a package are divided among processes.
 type shardPolicy struct {
 	// testsPerShard is 0 for one process.

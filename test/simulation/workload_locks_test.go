@@ -103,10 +103,10 @@ func (o *operation) disturbHolder() {
 
 func (o *operation) checkLockError(err error) {
 	o.logf("%s: lock: error=%v", o.process.Name, err)
-	switch code := errcode.Classify(err); {
-	case code == errcode.LockLost:
+	switch errcode.Classify(err) {
+	case errcode.LockLost:
 		o.checkError(errcode.LeaseExpired.Errorf("an exclusive lock lapsed: %s", err.Error()))
-	case code == errcode.Locked:
+	case errcode.Locked:
 	default:
 		o.checkError(err)
 	}

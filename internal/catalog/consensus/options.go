@@ -49,6 +49,8 @@ type Options struct {
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.
 	MaxLogSize int
+	// IsSimulated lets the replica run in a synctest bubble. It then measures neither the network poller nor CPU time.
+	IsSimulated bool
 	// CountSegments is that of core.Config, for the connections of Caller.
 	CountSegments func(address string) (sentCount, retransmittedCount uint32)
 }

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"encoding/binary"
+	"io"
 	"os"
 	"time"
 )
@@ -10,10 +11,15 @@ import (
 // envelopes do, but cross no link, so their delay is the part of a round trip that this process's own load causes.
 // Timers do not show it: a busy runtime runs them on time, and polls its sockets late.
 type pollProbe struct {
-	reader, writer *os.File
+	reader io.ReadCloser
+	writer io.WriteCloser
 }
 
-func newPollProbe() (*pollProbe, error) {
+func newPollProbe(isSimulated bool) (*pollProbe, error) {
+	if isSimulated {
+		reader, writer := io.Pipe()
+		return &pollProbe{reader, writer}, nil
+	}
 	reader, writer, err := os.Pipe()
 	return &pollProbe{reader, writer}, err
 }

@@ -28,10 +28,11 @@ const (
 
 // Replica is one member of the catalog's Raft group. It is safe for concurrent use.
 type Replica struct {
-	name       string
-	log        *raftlog.Log
-	isDiskFull func() bool
-	cluster    core.Cluster
+	name        string
+	log         *raftlog.Log
+	isDiskFull  func() bool
+	cluster     core.Cluster
+	isSimulated bool
 	// inputs are executed in order by Run.
 	inputs      *queue[func()]
 	environment *environment
@@ -59,6 +60,7 @@ func Open(options Options) (*Replica, error) {
 	r := &Replica{
 		name: options.Name, log: log, cluster: options.Cluster, inputs: newQueue[func()](), images: newImageServer(),
 		leadership: newLeadership(0), isDiskFull: func() bool { return fulldisk.IsFull(options.FS, options.Directory) },
+		isSimulated: options.IsSimulated,
 	}
 	r.reads = readBarrier{replica: r, startRead: (*core.Engine).Read}
 	r.leaderReads = readBarrier{replica: r, startRead: (*core.Engine).ReadAsLeader}
@@ -111,7 +113,7 @@ func (r *Replica) probeSpace() {
 }
 
 func (r *Replica) processInputs(ctx context.Context) error {
-	probe, err := newPollProbe()
+	probe, err := newPollProbe(r.isSimulated)
 	if err != nil {
 		return err
 	}
@@ -121,7 +123,11 @@ func (r *Replica) processInputs(ctx context.Context) error {
 	defer ticker.Stop()
 	tick := func() {
 		probe.sendTimestamp(r.environment.Now())
-		r.node.Tick(cputime.Read())
+		var cpuTime time.Duration
+		if !r.isSimulated {
+			cpuTime = cputime.Read()
+		}
+		r.node.Tick(cpuTime)
 	}
 	var inputs []func()
 	for {
