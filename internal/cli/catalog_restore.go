@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -31,7 +30,14 @@ func newCatalogRestoreCommand(app *application) *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.BackupPath = arguments[0]
-			return app.restoreCatalog(command.Context(), directory, options)
+			return app.withAuthority(directory, func(authority *provision.Authority, client backup.Client) error {
+				options.Client = client
+				result, err := authority.RestoreCatalog(command.Context(), options)
+				if err != nil {
+					return err
+				}
+				return app.printRestoreResult(directory, authority.Members, result)
+			})
 		},
 	}
 	registerDirectoryFlag(command, &directory)
@@ -40,7 +46,8 @@ func newCatalogRestoreCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (a *application) restoreCatalog(ctx context.Context, directory string, options node.RestoreOptions) error {
+// withAuthority passes use the authority in directory, and a client that works without a catalog.
+func (a *application) withAuthority(directory string, use func(*provision.Authority, backup.Client) error) error {
 	authority, err := provision.Open(directory)
 	if err != nil {
 		return err
@@ -55,12 +62,7 @@ func (a *application) restoreCatalog(ctx context.Context, directory string, opti
 		return err
 	}
 	defer cluster.Close()
-	options.Client = backup.Client{Caller: cluster.Caller, Timeout: min(a.timeout, maxRestorePollTimeout)}
-	result, err := authority.RestoreCatalog(ctx, options)
-	if err != nil {
-		return err
-	}
-	return a.printRestoreResult(directory, authority.Members, result)
+	return use(authority, backup.Client{Caller: cluster.Caller, Timeout: min(a.timeout, maxRestorePollTimeout)})
 }
 
 func (a *application) printRestoreResult(

@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -63,47 +62,42 @@ func newUpgradeCommand(app *application) *cobra.Command {
 	}
 	finalize.Flags().BoolVar(&ignoresClients, "ignore-clients", false,
 		"finalize although clients are too old or silent; old ones fail from then on")
-	return newGroupCommand("upgrade", "Inspect and finalize a rolling upgrade", status, finalize)
+	return newGroupCommand("upgrade", "Inspect and finalize an upgrade", status, finalize, newMigrateCommand(app))
 }
 
 func getUpgradeStatus(ctx context.Context, cluster *connection.Connection) (*protocol.UpgradeStatus, error) {
 	status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetUpgradeStatus, &protocol.Empty{})
-	if !errors.Is(err, errcode.UnsupportedVersion) {
-		return status, err
-	}
-	// The leader runs v0.1.0, which lists the nodes but not the clients.
-	health, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetStatus, &protocol.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.UpgradeStatus{
-		Level: uint32(feature.Level1), SupportedLevel: uint32(feature.SupportedLevel),
-		Nodes: upgrade.SurveyNodes(ctx, sched.System, cluster.Caller, health.Nodes),
-	}, nil
+	// A leader of the previous release reports its own.
+	status.SupportedLevel = max(status.SupportedLevel, uint32(feature.SupportedLevel))
+	return status, feature.Level(status.Level).CheckMinimum()
 }
 
 func (a *application) finalizeUpgrade(ctx context.Context, cluster *connection.Connection, ignoresClients bool) error {
-	status, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
+	_, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
 		return ignoresClients || !isWaitingForRenewals(status)
 	})
 	if err != nil {
 		return err
 	}
 	request := &protocol.FinalizeUpgradeRequest{IgnoresClients: ignoresClients}
-	_, err = catalogclient.CallMutation(ctx, cluster.Catalog, protocol.FinalizeUpgrade, request)
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		return cmp.Or(upgrade.CheckPrograms(status), err)
-	} else if err != nil {
+	if _, err = catalogclient.CallMutation(ctx, cluster.Catalog, protocol.FinalizeUpgrade, request); err != nil {
 		return err
 	}
 	// A node that does not answer stores the level when it returns.
-	status, err = a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
+	status, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
 		return !slices.ContainsFunc(status.Nodes, func(node *protocol.ProgramStatus) bool {
 			return node.SupportedLevel >= status.Level && node.Level < status.Level
 		})
 	})
 	if err != nil {
 		return newErrorAfterChange("the upgrade is finalized", err)
+	}
+	if status.Level < status.SupportedLevel {
+		// A leader of the previous release has found nothing to do.
+		return cmp.Or(upgrade.CheckPrograms(status), errcode.Conflict.Errorf("the leader has changed: run it again"))
 	}
 	return a.printMessage(newUpgradeReport(status), "The cluster is at feature level %d.", status.Level)
 }

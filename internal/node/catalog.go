@@ -92,6 +92,9 @@ func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 }
 
 func runReplica(ctx context.Context, node config.Catalog, watch func(task) task) error {
+	if err := CheckCatalogLevel(node); err != nil {
+		return err
+	}
 	stopReporting := startFullDiskReport(ctx, node, vfs.Default)
 	machine, err := openMachine(node, fulldisk.NewWaitingFS(vfs.Default, slog.Default()))
 	stopReporting()

@@ -50,7 +50,16 @@ func newArchivedCluster(t *testing.T, host string, catalogNames ...string) archi
 		}
 		return err == nil
 	})
-	return archivedCluster{t, t.TempDir(), catalogNames}
+	c := archivedCluster{t, t.TempDir(), catalogNames}
+	// The restart markers would reject the next copy of the archive.
+	t.Cleanup(c.removeMarkers)
+	return c
+}
+
+func (c archivedCluster) removeMarkers() {
+	authority, err := provision.Open(c.directory)
+	require.NoError(c.t, err)
+	require.NoError(c.t, authority.RemoveMarkers())
 }
 
 func (c archivedCluster) newCommand(commandLine string) *exec.Cmd {
@@ -71,9 +80,7 @@ func (c archivedCluster) runCommands(commandLines ...string) (output string) {
 
 // runWithNodes starts the nodes, calls use once the cluster is healthy, and stops them.
 func (c archivedCluster) runWithNodes(use func()) {
-	authority, err := provision.Open(c.directory)
-	require.NoError(c.t, err)
-	defer func() { require.NoError(c.t, authority.RemoveMarkers()) }()
+	defer c.removeMarkers()
 	var commands []*exec.Cmd
 	for _, name := range c.catalogNames {
 		commands = append(commands, c.newCommand("catalog run --config "+name+"/node.toml"))
@@ -120,6 +127,7 @@ func (c archivedCluster) restoreCatalog() {
 func checkArchive(t *testing.T, path string) {
 	c := newArchivedCluster(t, archiveHost, "c1")
 	runProgram(t, exec.Command("tar", "-C", c.directory, "-xzf", path))
+	c.runCommands("upgrade migrate --dir .")
 	c.runWithNodes(func() {
 		gap := string(make([]byte, 2<<20-len(archiveContent)))
 		require.Equal(t, archiveContent, c.runCommands("get /show/first - --config alice.toml"))

@@ -14,6 +14,9 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
+// recordedHosts maps each archive in testdata/clusters to the address that its nodes have.
+var recordedHosts = map[string]string{"level1": "127.67.83.11", "level2": "127.67.83.12"}
+
 // manifestEntry is a command, and the result that the recording release gave. See testdata/clusters/record.sh.
 type manifestEntry struct {
 	Arguments []string
@@ -25,11 +28,12 @@ type manifestEntry struct {
 // Each archive is a cluster with TLS, as a crash of an earlier release left it. Every answer of that release must
 // hold before and after the upgrade is finalized, and after a restore of its backup.
 func TestRecordedClusters(t *testing.T) {
-	for name, host := range map[string]string{"level1": "127.67.83.11", "level2": "127.67.83.12"} {
+	for name, host := range recordedHosts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := newArchivedCluster(t, host, "c1", "c2", "c3")
-			runProgram(t, exec.Command("tar", "-C", c.directory, "-xzf", "testdata/clusters/"+name+".tar.gz"))
+			c.extractRecording(name)
+			c.runCommands("upgrade migrate --dir .")
 			c.runWithNodes(func() {
 				c.requireManifest("cluster.jsonl")
 				// The holder of the locks has crashed.
@@ -45,6 +49,10 @@ func TestRecordedClusters(t *testing.T) {
 			})
 		})
 	}
+}
+
+func (c archivedCluster) extractRecording(name string) {
+	runProgram(c.t, exec.Command("tar", "-C", c.directory, "-xzf", "testdata/clusters/"+name+".tar.gz"))
 }
 
 func (c archivedCluster) requireDeletedFilesRestore(user string) {

@@ -10,6 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -103,6 +104,9 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		h.requestWholeMap()
 		h.heartbeatRequested.Notify()
 		return nil
+	}
+	if err := feature.Decode(response.FeatureLevel).CheckMinimum(); err != nil {
+		return err
 	}
 	maps.Copy(h.acknowledged, sent)
 	h.updateStores(ctx, response)

@@ -45,7 +45,8 @@ type Survey struct {
 	TermStarts []*protocol.TermStart
 
 	client Client
-	// level is the highest feature level of the state and the servers, because a level never falls.
+	// level is the highest feature level of the state and the servers, because a level never falls. A backup
+	// of feature.Level1 is raised to feature.MinLevel.
 	level      feature.Level
 	scheduler  sched.Scheduler
 	membership *consensuspb.Membership
@@ -65,7 +66,8 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 	}
 	s := &Survey{
 		SilentAddresses: []string{}, scheduler: c.Scheduler, client: c.Client, membership: metadata.Membership,
-		level: level, isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
+		level: max(level, feature.MinLevel), isPolled: map[string]bool{},
+		witnessStates: map[string]*protocol.WitnessState{},
 	}
 	addresses := listAddresses(servers)
 	for hasNewAnswers := true; hasNewAnswers; hasNewAnswers = s.pollServers(ctx, addresses) > 0 {
@@ -74,7 +76,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		}
 	}
 	for _, witness := range s.membership.GetWitnesses() {
-		if s.witnessStates[witness.Name] != nil && s.level >= feature.Level2 {
+		if s.witnessStates[witness.Name] != nil {
 			s.Witnesses = append(s.Witnesses, witness)
 		}
 	}
@@ -87,7 +89,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 	return s, ctx.Err()
 }
 
-// serverAnswer has nil for each call that failed. A server of v0.1.0 has no witness or program.
+// serverAnswer has nil for each call that failed.
 type serverAnswer struct {
 	address     string
 	revision    *protocol.Revision
@@ -178,9 +180,7 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)
 		tx.RaiseLevel(s.level)
-		if s.level >= feature.Level2 {
-			audit.SkipToEra(tx, block.GetEra(index))
-		}
+		audit.SkipToEra(tx, block.GetEra(index))
 	})
 }
 
@@ -211,7 +211,7 @@ func (c Client) CheckReplicaStopped(ctx context.Context, address string) error {
 	if rpc.IsUnanswered(err) || errors.Is(err, errcode.UnsupportedVersion) {
 		return nil
 	}
-	return errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore", address)
+	return errcode.Conflict.Errorf("it is running at %s: stop every replica first", address)
 }
 
 // AnnounceEra stores the founding membership of a restored catalog on a majority of the previous witnesses, or, if the

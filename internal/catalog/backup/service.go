@@ -20,7 +20,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -76,8 +75,6 @@ func (s *Service) handleSetSchedule(ctx context.Context, schedule *protocol.Back
 		if err := s.options.Database.Read(ctx, func(state.Reader) error { return validateSchedule(schedule) }); err != nil {
 			return nil, err
 		}
-	} else if err := s.options.Database.RequireLevel(ctx, feature.Level2, "disabling backups"); err != nil {
-		return nil, err
 	}
 	defer s.scheduleChanged.Notify()
 	defer s.wakeup.Notify()

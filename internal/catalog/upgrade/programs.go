@@ -1,8 +1,8 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -22,8 +21,8 @@ const (
 	maxNamedProgramCount = 20
 )
 
-// SurveyNodes asks each of nodes for its program.
-func SurveyNodes(
+// surveyNodes asks each of nodes for its program.
+func surveyNodes(
 	ctx context.Context, scheduler sched.Scheduler, caller rpc.Caller, nodes []*protocol.NodeStatus,
 ) []*protocol.ProgramStatus {
 	programs := make([]*protocol.ProgramStatus, len(nodes))
@@ -32,26 +31,15 @@ func SurveyNodes(
 		group.Go(func() error {
 			ctx, cancel := scheduler.WithTimeout(ctx, surveyTimeout)
 			defer cancel()
-			programs[index] = fetchProgram(ctx, caller, node.Address)
+			// A node that does not answer has no release.
+			program, _ := protocol.GetNodeProgram.Call(ctx, caller, node.Address, &protocol.Empty{})
+			programs[index] = cmp.Or(program, &protocol.ProgramStatus{})
 			programs[index].Name, programs[index].Address = node.Name, node.Address
 			return nil
 		})
 	}
 	_ = group.Wait() // No task fails.
 	return programs
-}
-
-func fetchProgram(ctx context.Context, caller rpc.Caller, address string) *protocol.ProgramStatus {
-	switch program, err := protocol.GetNodeProgram.Call(ctx, caller, address, &protocol.Empty{}); {
-	case err == nil:
-		return program
-	case errors.Is(err, errcode.UnsupportedVersion):
-		first := feature.DecodeProgram("", 0)
-		level := uint32(first.SupportedLevel)
-		return &protocol.ProgramStatus{Release: first.Release, SupportedLevel: level, Level: level}
-	default:
-		return &protocol.ProgramStatus{}
-	}
 }
 
 // CheckPrograms returns an errcode.Conflict that names the nodes and clients that are not known to support

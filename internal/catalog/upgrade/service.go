@@ -50,7 +50,7 @@ func (s *Service) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.U
 	if err != nil {
 		return nil, err
 	}
-	programs := SurveyNodes(ctx, s.options.Scheduler, s.options.Caller, nodes)
+	programs := surveyNodes(ctx, s.options.Scheduler, s.options.Caller, nodes)
 	// The survey can take seconds, so the leases are read after it.
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.UpgradeStatus, error) {
 		// A removed server keeps its partitions for repair_delay, but need not return.

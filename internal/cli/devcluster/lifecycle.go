@@ -31,6 +31,9 @@ const (
 
 // Up starts the nodes that are not running, and returns when the cluster serves.
 func (c *Cluster) Up(ctx context.Context) error {
+	if err := c.authority.CheckCatalogLevel(); err != nil {
+		return err
+	}
 	if err := c.forEachNode(func(node Node) error { return c.startNode(ctx, node) }); err != nil {
 		return err
 	}

@@ -99,6 +99,9 @@ func (s *Session) openLease(ctx context.Context) (*lease, error) {
 	sentAt := readClocks(s.options.Scheduler)
 	request := &protocol.ClientInfo{Host: s.options.Host}
 	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, request)
+	if err == nil {
+		err = feature.Decode(grant.FeatureLevel).CheckMinimum()
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open lease: %w", err)
 	}

@@ -16,6 +16,8 @@ const (
 	Level2 Level = 2
 	// Level3 is the level of v0.4.0.
 	Level3 Level = 3
+	// MinLevel is the lowest level at which this release runs. It still reads the formats and log entries of Level1.
+	MinLevel = Level2
 	// SupportedLevel is the highest level of this release, and the level of a new cluster.
 	SupportedLevel = Level3
 )
@@ -33,6 +35,15 @@ func (l Level) Encode() uint32 {
 
 // IsSupported reports whether this release reads the formats whose version is l.
 func (l Level) IsSupported() bool { return l >= Level1 && l <= SupportedLevel }
+
+// CheckMinimum returns errcode.UnsupportedVersion if a cluster of level l must be migrated.
+func (l Level) CheckMinimum() error {
+	if l >= MinLevel {
+		return nil
+	}
+	return errcode.UnsupportedVersion.Errorf("the catalog is at feature level %d, at which this release does not run: "+
+		"stop every node, and run `cowstore upgrade migrate --dir DIRECTORY`", l)
+}
 
 // Require returns errcode.UnsupportedVersion if l is below required. The message calls the feature subject.
 func (l Level) Require(required Level, subject string) error {

@@ -3,6 +3,7 @@ package feature
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/release"
 )
@@ -24,6 +25,12 @@ func GetLocalProgram() Program { return localProgram }
 // DecodeProgram converts the fields that a peer advertises. Absent fields describe v0.1.0.
 func DecodeProgram(releaseName string, encodedLevel uint32) Program {
 	return Program{Release: cmp.Or(releaseName, firstRelease), SupportedLevel: Decode(encodedLevel)}
+}
+
+// IsObsolete reports whether p precedes v0.3.0, and so may call methods that are no longer served. The level does not
+// tell, because v0.2.0 and v0.3.0 have the same.
+func (p Program) IsObsolete() bool {
+	return strings.HasPrefix(p.Release, "v0.1.") || strings.HasPrefix(p.Release, "v0.2.")
 }
 
 // Caller is the process that sent a request.

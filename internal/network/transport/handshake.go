@@ -149,19 +149,23 @@ func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer
 	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId, Kind: rpc.NodeKind(hello.Kind)}, err
 }
 
-// checkCallerLevel refuses a caller that does not support the node's feature level.
+// checkCallerLevel refuses a caller that is obsolete, or does not support the node's feature level.
 func (s *Server) checkCallerLevel(ctx context.Context) error {
 	caller := feature.GetCaller(ctx)
-	if caller.SupportedLevel >= feature.SupportedLevel || s.options.GetLevel == nil {
+	var reason string
+	switch {
+	case caller.SupportedLevel >= feature.SupportedLevel:
+		return nil
+	case caller.IsObsolete():
+		reason = "which this release does not serve"
+	case s.options.GetLevel != nil && caller.SupportedLevel < s.options.GetLevel():
+		reason = fmt.Sprintf("which supports feature level %d, and the cluster is at level %d",
+			caller.SupportedLevel, s.options.GetLevel())
+	default:
 		return nil
 	}
-	level := s.options.GetLevel()
-	if caller.SupportedLevel >= level {
-		return nil
-	}
-	err := errcode.UnsupportedVersion.Errorf("%q at %s runs cowstore %s, which supports feature level %d, and the "+
-		"cluster is at level %d: upgrade it to %s", rpc.GetPeer(ctx).Name, caller.Host, caller.Release,
-		caller.SupportedLevel, level, feature.GetLocalProgram().Release)
+	err := errcode.UnsupportedVersion.Errorf("%q at %s runs cowstore %s, %s: upgrade it to %s",
+		rpc.GetPeer(ctx).Name, caller.Host, caller.Release, reason, feature.GetLocalProgram().Release)
 	s.refusalLog.Do(func() { s.options.Logger.Warn("refused an earlier release", "error", err) })
 	return err
 }

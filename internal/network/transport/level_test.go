@@ -26,8 +26,15 @@ func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
 		GetLevel: func() feature.Level { return feature.Decode(level.Load()) },
 	})
 	go func() { _ = server.Serve(t.Context(), listener) }()
-	hello, err := proto.Marshal(&protocol.Hello{ProtocolVersion: 1, ClusterId: "test", Name: "artist", Role: "user"})
-	require.NoError(t, err)
+	encodeHello := func(release string, level feature.Level) []byte {
+		hello, err := proto.Marshal(&protocol.Hello{
+			ProtocolVersion: 1, ClusterId: "test", Name: "artist", Role: "user",
+			Release: release, SupportedLevel: level.Encode(),
+		})
+		require.NoError(t, err)
+		return hello
+	}
+	hello := encodeHello("v0.3.0+0c21937c", feature.Level2)
 	exchangeFrame := func(client *stream, kind frameKind, body []byte) error {
 		header := frameHeader{kind: kind, method: echoMethod.ID, timeout: time.Minute}
 		require.NoError(t, client.sendFrame(t.Context(), header, body, nil))
@@ -41,13 +48,18 @@ func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
 		t.Cleanup(func() { _ = socket.Close() })
 		return newStream(socket, nil, nil)
 	}
+	level.Store(feature.Level2.Encode())
+	require.ErrorContains(t, exchangeFrame(dialServer(), kindHello, encodeHello("", feature.Level1)),
+		"runs cowstore v0.1.0, which this release does not serve")
+	require.ErrorContains(t, exchangeFrame(dialServer(), kindHello, encodeHello("v0.2.0", feature.Level2)),
+		"runs cowstore v0.2.0, which this release does not serve")
 	opened := dialServer()
 	require.NoError(t, exchangeFrame(opened, kindHello, hello))
 	require.NoError(t, exchangeFrame(opened, kindRequest, nil))
 
-	level.Store(feature.Level2.Encode())
+	level.Store(feature.Level3.Encode())
 	for _, err := range []error{exchangeFrame(opened, kindRequest, nil), exchangeFrame(dialServer(), kindHello, hello)} {
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
-		require.ErrorContains(t, err, `"artist" at 127.0.0.1 runs cowstore v0.1.0`)
+		require.ErrorContains(t, err, `"artist" at 127.0.0.1 runs cowstore v0.3.0`)
 	}
 }
