@@ -23,9 +23,6 @@ const Timeout = 3 * time.Minute
 // Executable is the path of the binary that Main built.
 var Executable string
 
-// buildDirectory holds the binaries until Main returns.
-var buildDirectory string
-
 // Runner runs tests and returns their exit code, as testing.M does.
 type Runner interface{ Run() int }
 
@@ -60,7 +57,6 @@ func buildAndRun(m Runner) (exitCode int, err error) {
 		return 1, err
 	}
 	defer os.RemoveAll(directory)
-	buildDirectory = directory
 	if err := buildExecutable(directory); err != nil {
 		return 1, err
 	}
