@@ -60,8 +60,8 @@ lint-shell:
 		-exec shellcheck --shell bash --severity warning {} +
 
 # The catalog's busiest messages, and the files that they import, get codecs without reflection.
-ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands rows) \
-	$(patsubst %,internal/model/protocol/%.proto,access commits common files leases locks)
+ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands history rows) \
+	$(patsubst %,internal/model/protocol/%.proto,access changes commits common files leases locks)
 
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:

@@ -25,14 +25,21 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 		})
 }
 
-// executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.
+// executeCommit executes all of request's operations or none. Its roots may also use blocks of foldedPatches.
 func executeCommit(
-	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64,
+	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, foldedPatches []*catalogpb.Patch,
 ) *protocol.CommitResult {
-	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
-	slices.Sort(transactions)
 	editor := newEditor(tx, caller)
-	editor.transactions = transactions
+	editor.transactions = append([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions...)
+	for _, patch := range foldedPatches {
+		editor.transactions = append(editor.transactions, patch.Attempt.Transaction)
+		if patch.User != caller.User {
+			editor.coauthors = append(editor.coauthors, patch.User)
+		}
+	}
+	slices.Sort(editor.transactions)
+	slices.Sort(editor.coauthors)
+	editor.coauthors = slices.Compact(editor.coauthors)
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
 	for _, operation := range request.Operations {
 		editor.quotas.addOperation(tx, operation)
@@ -45,7 +52,7 @@ func executeCommit(
 			}
 			files = append(files, file)
 		}
-		return editor.settleUsage()
+		return editor.finishCommand()
 	})
 	if errors.Is(err, errcode.QuotaExceeded) {
 		return newRefusal(err)

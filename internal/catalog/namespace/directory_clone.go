@@ -42,10 +42,10 @@ func applyExtendDirectoryClone(
 		// Build tools compare the times of a tree's files with each other.
 		file.ModifiedTime = entry.Source.ModifiedTime
 		editor.copyUsage(file, entry.Source, entry.Usage, entry.LogicalBytes)
-		linkEntry(tx, &catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
+		editor.linkEntry(&catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
 		response.Inodes[index] = file.Inode
 	}
-	return response, editor.settleUsage()
+	return response, editor.finishCommand()
 }
 
 func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (*protocol.CommitResult, error) {
@@ -89,13 +89,16 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	directory := editor.newInode(command.Source)
 	directory.Inode = command.Inode
 	editor.copyUsage(directory, command.Source, command.Usage, command.LogicalBytes)
-	linkEntry(tx, target.getLocation(), directory)
+	editor.linkEntry(target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
 	target.file = directory
+	change := target.newChange(protocol.Change_ADDED)
+	change.IsRecursive = true
+	editor.appendChange(change)
 	if err := editor.recordLink(target, pathExtent{}, usage{}, getUsage(tx, directory)); err != nil {
 		return nil, err
 	}
-	return summarizeFile(target.String(), directory), editor.settleUsage()
+	return summarizeFile(target.String(), directory), editor.finishCommand()
 }
 
 // copyUsage gives the clone of a directory the usage row of its source.

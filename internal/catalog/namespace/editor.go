@@ -15,8 +15,7 @@ import (
 
 // editor changes the namespace for one commit. After an error, its user rolls back what it wrote.
 type editor struct {
-	tx          *state.Tx
-	caller      *catalogpb.Caller
+	entryWriter
 	permissions access.Permissions
 	// transactions are those that the commit closes, sorted.
 	transactions       []uint64
@@ -25,18 +24,25 @@ type editor struct {
 	budget             *workBudget
 	lastStampedVersion uint64
 	lastTouchedKey     state.Key
-	level              feature.Level
 	quotas             affectedQuotas
 	charges            []metadataCharge
+	// coauthors are the users of a merge's patches, other than caller.
+	coauthors []string
 }
 
 func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
-	e := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), level: state.GetLevel(tx)}
+	e := &editor{entryWriter: newEntryWriter(tx, caller), permissions: loadCallerPermissions(tx, caller)}
 	if e.level >= feature.Level2 {
 		e.budget = &workBudget{}
 		e.quotas.budget = e.budget
 	}
 	return e
+}
+
+// finishCommand ends each successful use of an editor.
+func (e *editor) finishCommand() error {
+	e.storeRecord()
+	return e.settleUsage()
 }
 
 func (e *editor) newHistory() history {
@@ -69,7 +75,7 @@ func (e *editor) newDirectory() *protocol.FileInfo {
 
 // addVersion supersedes file's version, which was last current at path, with a new one that has root.
 func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root) {
-	supersedeVersion(e.tx, file, path)
+	e.supersedeVersion(file, path)
 	previousVersion := file.Version
 	file.Version, file.Root = lastID.Increment(e.tx), root
 	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time
@@ -91,7 +97,8 @@ func (e *editor) createParents(target *resolvedPath) error {
 			return err
 		}
 		directory := e.newDirectory()
-		linkEntry(e.tx, location, directory)
+		e.linkEntry(location, directory)
+		e.appendChange(newChange(protocol.Change_ADDED, limits.JoinPath(target.names[:index+1]), location.Parent, directory))
 		target.ancestors = append(target.ancestors, directory.Inode)
 	}
 	for index := range target.ancestors {
@@ -119,7 +126,7 @@ func (e *editor) replaceEntry(target *resolvedPath, file *protocol.FileInfo) err
 		return err
 	}
 	target.file = file
-	locations.Put(e.tx, state.NewKey(file.Inode), target.getLocation())
+	e.putLocation(file, target.getLocation())
 	return nil
 }
 
@@ -131,7 +138,10 @@ func (e *editor) removeEntry(target *resolvedPath, remove *protocol.Remove) erro
 	if !remove.GetRecursive() && hasChildren(e.tx, target.file) {
 		return errcode.NotEmpty.Errorf("directory %q is not empty", target)
 	}
-	e.moveToTrash(target, remove)
+	e.moveToTrash(target, remove, 0)
+	change := target.newChange(protocol.Change_REMOVED)
+	change.IsRecursive = change.Type == directoryType && remove.GetRecursive()
+	e.appendChange(change)
 	return nil
 }
 

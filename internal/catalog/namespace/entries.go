@@ -116,6 +116,14 @@ func (p *resolvedPath) getEntryKey() state.Key {
 	return newEntryKey(location.Parent, location.Name)
 }
 
+// getParentInode returns 0 for the root. Every ancestor must exist.
+func (p *resolvedPath) getParentInode() uint64 {
+	if p.isRoot() {
+		return 0
+	}
+	return p.ancestors[len(p.names)-1]
+}
+
 // getParent returns the path's directory, without its entry. Every ancestor must exist.
 func (p *resolvedPath) getParent() *resolvedPath {
 	last := len(p.names) - 1
@@ -151,12 +159,6 @@ func (p *resolvedPath) checkPrecondition(precondition *protocol.Precondition) er
 		return errcode.Conflict.Errorf("%q already exists, at version %d", p, p.file.Version)
 	}
 	return p.checkVersion(precondition.GetVersion())
-}
-
-// linkEntry stores file at a location that is new for its inode.
-func linkEntry(tx *state.Tx, location *catalogpb.Location, file *protocol.FileInfo) {
-	entries.Put(tx, newEntryKey(location.Parent, location.Name), file)
-	locations.Put(tx, state.NewKey(file.Inode), location)
 }
 
 // scanDirectory yields a directory's entries in name order, starting at firstName.

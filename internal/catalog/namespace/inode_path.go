@@ -53,15 +53,6 @@ func resolveInodePath(reader state.Reader, inode uint64, remainder string) (*res
 	return resolved, nil
 }
 
-// recordSuccessor lets the inode paths and locks of source follow it into the inode that it was renamed over.
-func (e *editor) recordSuccessor(source *resolvedPath, successor uint64) {
-	if e.level >= feature.Level2 {
-		location := source.getLocation()
-		location.Successor = successor
-		locations.Put(e.tx, state.NewKey(source.file.Inode), location)
-	}
-}
-
 // findSuccessor returns the inode in which a file has ended up by renames over other files, or else its own.
 func findSuccessor(reader state.Reader, inode uint64) uint64 {
 	for range maxSuccessorCount {

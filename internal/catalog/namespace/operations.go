@@ -22,7 +22,7 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	}
 	sourceNames := splitSourcePath(operation)
 	e.budget.chargeSteps(len(target.names) + len(sourceNames))
-	previous := target.file
+	previous, previousVersion := target.file, target.file.GetVersion()
 	removed, added := getUsage(e.tx, previous), usage{}
 	// An exhausted budget ends a search early, so it explains any other error.
 	if err := e.changeTarget(target, operation); err != nil {
@@ -33,6 +33,7 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 			return nil, err
 		}
 		added = getUsage(e.tx, target.file)
+		e.logOperation(target, operation, previous, previousVersion)
 	}
 	if target.file == previous {
 		updateUsage(e.tx, target.ancestors, removed, added)
@@ -55,6 +56,37 @@ func splitSourcePath(operation *protocol.Operation) (names []string) {
 	return names
 }
 
+// logOperation appends the change of an operation that has stored target. renameEntry logs its own.
+func (e *editor) logOperation(
+	target *resolvedPath, operation *protocol.Operation, previous *protocol.FileInfo, previousVersion uint64,
+) {
+	switch {
+	case target.file.Version == previousVersion:
+		if operation.Attributes != nil || operation.GetSetAttributes() != nil {
+			e.appendChange(target.newChange(protocol.Change_ATTRIBUTES))
+		}
+	case operation.GetRename() != nil:
+	case target.file.Inode == previous.GetInode():
+		for _, user := range e.coauthors {
+			change := target.newChange(protocol.Change_MODIFIED)
+			change.User = user
+			e.appendChange(change)
+		}
+		e.appendChange(target.newChange(protocol.Change_MODIFIED))
+	default:
+		change := target.newChange(protocol.Change_ADDED)
+		change.IsRecursive = change.Type == directoryType && operation.GetRestore() != nil
+		e.appendChange(change)
+	}
+}
+
+func (e *editor) logRename(source, target *resolvedPath) {
+	change := target.newChange(protocol.Change_RENAMED)
+	change.OldPath, change.OldParent = source.String(), source.getParentInode()
+	change.IsRecursive = change.Type == directoryType
+	e.appendChange(change)
+}
+
 func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges) error {
 	if err := e.changeAttributes(target.file, changes); err != nil {
 		return err
@@ -65,7 +97,7 @@ func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeCh
 	if target.file.Type == directoryType {
 		e.lastTouchedKey = nil
 	}
-	entries.Put(e.tx, target.getEntryKey(), target.file)
+	e.putEntry(target.getEntryKey(), target.file)
 	return nil
 }
 
@@ -209,16 +241,17 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		e.setExtendedAttributes(target.file, moved.ExtendedAttributes)
 		e.setIdentity(target.file, moved.ResolveIdentity())
 		e.touchParent(target)
-		e.moveToTrash(source, nil)
-		e.recordSuccessor(source, target.file.Inode)
+		e.moveToTrash(source, nil, target.file.Inode)
+		e.logRename(source, target)
 		return nil
 	}
 	// The source is unlinked last: a target that is its parent must not look empty.
 	if err := e.replaceEntry(target, moved); err != nil {
 		return err
 	}
-	entries.Delete(e.tx, source.getEntryKey())
+	e.deleteEntry(source.getEntryKey())
 	e.touchParent(source)
+	e.logRename(source, target)
 	return nil
 }
 
@@ -235,6 +268,6 @@ func areFiles(source, destination *protocol.FileInfo) bool {
 
 // summarizeFile turns a row, in place, into an element of a listing or of a commit result.
 func summarizeFile(path string, file *protocol.FileInfo) *protocol.FileInfo {
-	file.Path, file.ExtendedAttributes = path, nil
+	file.Path, file.ExtendedAttributes, file.StartRevision = path, nil, 0
 	return file
 }

@@ -58,7 +58,7 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protocol.CommitResult {
 	// The version's author is the user of the last folded patch. The combiner has called AuthorizeMerge for each.
 	author := &catalogpb.Caller{User: command.Caller.User, Admin: true, Time: command.Caller.Time}
-	var transactions []uint64
+	var foldedPatches []*catalogpb.Patch
 	for _, patch := range command.Patches {
 		if patch.Refusal != nil {
 			continue
@@ -67,7 +67,7 @@ func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protoc
 			return newRefusal(
 				errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
 		}
-		author.User, transactions = patch.User, append(transactions, patch.Attempt.Transaction)
+		author.User, foldedPatches = patch.User, append(foldedPatches, patch)
 	}
-	return executeCommit(tx, author, command.Request, transactions)
+	return executeCommit(tx, author, command.Request, foldedPatches)
 }

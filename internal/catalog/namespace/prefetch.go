@@ -23,9 +23,14 @@ func prefetchOperations(reader state.Reader, command *catalogpb.Commit) {
 		if target := prefetchPath(reader, operation.Path); target != nil && target.file != nil {
 			targetVersion = target.file.Version
 			versions.Has(reader, state.NewKey(targetVersion))
+			if operation.GetRemove() != nil {
+				locations.Has(reader, state.NewKey(target.file.Inode))
+			}
 		}
 		if sourcePath := operation.GetSourcePath(); sourcePath != "" {
-			prefetchPath(reader, sourcePath)
+			if source := prefetchPath(reader, sourcePath); source != nil && operation.GetRename() != nil {
+				locations.Has(reader, state.NewKey(source.file.GetInode()))
+			}
 		}
 		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 && baseVersion != targetVersion {
 			prefetchBase(reader, baseVersion)
@@ -62,17 +67,31 @@ func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 // prefetchTasks reads the rows of the next purges.
 func prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
 	remainingCount := int(command.RowLimit)
+	for _, record := range scanDueRecords(reader) {
+		for _, version := range record.SupersededVersions {
+			prefetchPurge(reader, version)
+		}
+		for _, key := range record.DeletedEntries {
+			prefetchPurge(reader, trash.Get(reader, key).GetFile().GetVersion())
+		}
+		if remainingCount -= measurePurgeCost(record); remainingCount <= 0 {
+			return
+		}
+	}
 	for key, task := range purgeQueue.scanDue(reader, purgeBefore.Get(reader)) {
 		version := key.Uint64(1)
 		if task.Kind == catalogpb.Task_PURGE_TRASH_ENTRY {
 			version = trash.Get(reader, task.Key).GetFile().GetVersion()
 		}
-		if row := versions.Get(reader, state.NewKey(version)); row != nil && markingRevision.Get(reader) != 0 {
-			versionRoots.Has(reader, state.NewKey(row.Family, version))
-		}
-		remainingCount--
-		if remainingCount <= 0 {
+		prefetchPurge(reader, version)
+		if remainingCount--; remainingCount <= 0 {
 			return
 		}
+	}
+}
+
+func prefetchPurge(reader state.Reader, version uint64) {
+	if row := versions.Get(reader, state.NewKey(version)); row != nil && markingRevision.Get(reader) != 0 {
+		versionRoots.Has(reader, state.NewKey(row.Family, version))
 	}
 }

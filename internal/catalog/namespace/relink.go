@@ -179,14 +179,16 @@ func (p *relinkPlan) selectRemovals(next removal) {
 }
 
 func applyRelinkEntries(tx *state.Tx, command *catalogpb.RelinkEntries) (*protocol.Empty, error) {
+	writer := newEntryWriter(tx, nil)
 	for _, key := range command.TrashKeys {
 		row, location := trash.Get(tx, key), decodeLocation(key)
 		ancestors, isDeleted := findDeletedAncestors(tx, location.Parent)
 		if isDeleted && isRetained(tx, row) && !entries.Has(tx, newEntryKey(location.Parent, location.Name)) {
-			(&storedEntry{file: row.File, key: key, trashRow: row}).moveTo(tx, location)
+			(&storedEntry{file: row.File, key: key, trashRow: row}).moveTo(&writer, location)
 			updateUsage(tx, ancestors, usage{}, getUsage(tx, row.File))
 		}
 	}
+	writer.storeRecord()
 	return &protocol.Empty{}, nil
 }
 

@@ -49,7 +49,7 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry *storedEntry, source 
 	if err := e.createParents(target); err != nil {
 		return err
 	}
-	entry.moveTo(e.tx, target.getLocation())
+	entry.moveTo(&e.entryWriter, target.getLocation())
 	target.file = entry.file
 	if source.Type == fileType {
 		_, deletedPath := entry.findDeletion()
@@ -86,9 +86,12 @@ func (e *editor) mergeDirectories(names []string, deleted, existing *storedEntry
 			movedCount += count
 			continue
 		}
-		entry.moveTo(e.tx, decodeLocation(counterpart.key))
+		entry.moveTo(&e.entryWriter, decodeLocation(counterpart.key))
 		updateUsage(e.tx, counterpart.listAncestors(), usage{}, getUsage(e.tx, file))
 		e.touchDirectory(existing.key)
+		change := newChange(protocol.Change_ADDED, limits.JoinPath(childNames), existing.file.Inode, file)
+		change.IsRecursive = file.Type == directoryType
+		e.appendChange(change)
 		movedCount++
 	}
 	return movedCount, nil

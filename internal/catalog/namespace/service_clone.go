@@ -86,6 +86,7 @@ func (s *Service) runDirectoryClone(
 	} else if err != nil {
 		return nil, err
 	}
+	finish.Caller = s.newCaller(ctx) // The change log has the time at which the copy becomes visible.
 	return finishCloneCommand.Propose(ctx, database, finish)
 }
 

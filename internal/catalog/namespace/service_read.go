@@ -46,6 +46,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 			}
 		}
 		file.Path, file.WriteAccess = path.String(), findWriteAccess(reader, permissions, path)
+		file.StartRevision = 0
 		response := &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}
 		if request.IncludesLastRename {
 			response.LastRename = s.findLastRename(file.Inode)

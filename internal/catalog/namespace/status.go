@@ -53,7 +53,7 @@ func (s *Service) Statistics() Statistics {
 // ReportStatus adds an alert to status if purging has fallen behind.
 func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
 	limit := purgeBefore.Get(reader)
-	oldestEpoch, ok := purgeQueue.findOldestDue(reader, limit)
+	oldestEpoch, ok := findOldestDuePurge(reader)
 	if !ok {
 		return
 	}

@@ -32,6 +32,13 @@ var (
 	directoryUsage = state.NewTable[catalogpb.Usage](14)     // directory inode
 	quotas         = state.NewTable[protocol.Quota](15)      // path
 	userUsage      = state.NewTable[catalogpb.UserUsage](16) // user
+
+	pastEntries   = state.NewTable[protocol.FileInfo](200)      // see newPastEntryKey
+	pastLocations = state.NewTable[catalogpb.Location](201)     // see newPastLocationKey
+	changeRecords = state.NewTable[catalogpb.ChangeRecord](202) // position: see protocol.NewChangePosition
+	// changeTasks is a view of changeRecords that is cheaper to decode.
+	changeTasks    = state.NewTable[catalogpb.ChangeRecordTasks](202)
+	changeLogStart = state.NewTable[catalogpb.ChangeLogStart](203) // none
 )
 
 // The queues. Each comment gives the key.
@@ -58,4 +65,6 @@ var (
 	markingRevision    = state.NewCounter(49)
 
 	quotaCount = state.NewCounter(50)
+
+	lastChangeTime = state.NewCounter(204)
 )

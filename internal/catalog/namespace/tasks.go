@@ -26,27 +26,43 @@ type limitedQueue struct {
 	limit uint64
 }
 
-func listQueues(reader state.Reader) []limitedQueue {
+// listShortQueues omits purgeQueue and the change log, which steady load can keep from emptying.
+func listShortQueues(reader state.Reader) []limitedQueue {
 	return []limitedQueue{
 		{leaseQueue, GetEpoch(reader)},
 		{dirtyQueue, dirtyTrimmedBefore.Get(reader)},
 		{rootQueue, cmp.Or(markingRevision.Get(reader), reader.Revision())},
-		// Last, because it is the only queue that steady load can keep from emptying.
-		{purgeQueue, purgeBefore.Get(reader)},
 	}
 }
 
 func hasDueTasks(reader state.Reader) bool {
-	return slices.ContainsFunc(listQueues(reader), func(q limitedQueue) bool {
+	_, isPurgeDue := findOldestDuePurge(reader)
+	return isPurgeDue || slices.ContainsFunc(listShortQueues(reader), func(q limitedQueue) bool {
 		_, ok := q.findOldestDue(reader, q.limit)
 		return ok
 	})
 }
 
+// findOldestDuePurge returns the lowest epoch of the due change records and purge tasks.
+func findOldestDuePurge(reader state.Reader) (epoch uint64, ok bool) {
+	limit := purgeBefore.Get(reader)
+	if epoch, ok = purgeQueue.findOldestDue(reader, limit); !ok {
+		epoch = limit
+	}
+	for _, record := range scanDueRecords(reader) {
+		return min(epoch, record.Epoch), true
+	}
+	return epoch, ok
+}
+
 func applyRunTasks(tx *state.Tx, command *catalogpb.RunTasks) (*catalogpb.RunTasksResponse, error) {
 	batch := &taskBatch{tx: tx, rowLimit: int(command.RowLimit)}
-	for _, q := range listQueues(tx) {
+	for _, q := range listShortQueues(tx) {
 		q.drain(tx, q.limit, batch.runTask)
+	}
+	// A record pushes tasks with its epoch, so the cursor of purgeQueue must not pass that of a remaining record.
+	if isFinished := batch.purgeChangeRecords(); isFinished {
+		purgeQueue.drain(tx, purgeBefore.Get(tx), batch.runTask)
 	}
 	return &catalogpb.RunTasksResponse{RowCount: uint64(batch.rowCount)}, nil
 }
@@ -71,9 +87,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	case catalogpb.Task_PURGE_VERSION:
 		purgeVersion(b.tx, subject)
 	case catalogpb.Task_PURGE_TRASH_ENTRY:
-		if file := deleteTrashRow(b.tx, task.Key); file != nil {
-			purgeInode(b.tx, position, file)
-		}
+		purgeTrashEntry(b.tx, position, task.Key)
 	case catalogpb.Task_PURGE_DIRECTORY:
 		end := state.NewKey(state.Key(task.Key).Uint64(0) + 1)
 		return deleteRange(b, entries, task, end, func(file *protocol.FileInfo) { purgeInode(b.tx, position, file) })
@@ -108,6 +122,13 @@ func deleteRange[Row any](
 		onDelete(row)
 	}
 	return true
+}
+
+// purgeTrashEntry does nothing if the entry has been restored.
+func purgeTrashEntry(tx *state.Tx, deletedEpoch uint64, key state.Key) {
+	if file := deleteTrashRow(tx, key); file != nil {
+		purgeInode(tx, deletedEpoch, file)
+	}
 }
 
 // purgeInode purges an inode that was deleted in deletedEpoch and whose entry is gone. Its superseded versions and

@@ -35,7 +35,7 @@ func (e *editor) touchDirectory(key state.Key) {
 		directory := entries.Get(e.tx, key)
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime
-		entries.Put(e.tx, key, directory)
+		e.putEntry(key, directory)
 		e.budget.chargeAttributes(directory)
 	}
 }

@@ -33,13 +33,11 @@ func isRetained(reader state.Reader, row *catalogpb.TrashEntry) bool {
 }
 
 // moveToTrash deletes the entry at target, and with it everything below it, in constant time.
-func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
+// successor is the inode of the file that it is renamed over, or 0.
+func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove, successor uint64) {
 	tx := e.tx
-	deletion, epoch := lastID.Increment(tx), GetEpoch(tx)
-	key := newTrashKey(target.getLocation(), deletion)
-	entries.Delete(tx, target.getEntryKey())
 	e.touchParent(target)
-	row := &catalogpb.TrashEntry{File: target.file, DeletedEpoch: epoch}
+	row := &catalogpb.TrashEntry{File: target.file, DeletedEpoch: GetEpoch(tx)}
 	if e.level >= feature.Level2 {
 		row.Path = target.String()
 		if remove != nil {
@@ -51,8 +49,7 @@ func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
 		}
 		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
 	}
-	trash.Put(tx, key, row)
-	purgeQueue.push(tx, epoch, deletion, &catalogpb.Task{Kind: catalogpb.Task_PURGE_TRASH_ENTRY, Key: key})
+	e.trashEntry(target.getLocation(), row, successor)
 }
 
 // deleteTrashRow returns the entry that the row held, or nil if there is no row.
@@ -128,12 +125,13 @@ func (e *storedEntry) findDeletion() (row *catalogpb.TrashEntry, deletedPath str
 
 // moveTo links the entry at location and removes its old row. A purge task for that row then finds nothing.
 // The caller adds the usage at location.
-func (e *storedEntry) moveTo(tx *state.Tx, location *catalogpb.Location) {
+func (e *storedEntry) moveTo(writer *entryWriter, location *catalogpb.Location) {
+	tx := writer.tx
 	if e.trashRow != nil {
 		deleteTrashRow(tx, e.key)
 	} else {
-		entries.Delete(tx, e.key)
+		writer.deleteEntry(e.key)
 	}
 	updateUsage(tx, e.listAncestors(), getUsage(tx, e.file), usage{})
-	linkEntry(tx, location, e.file)
+	writer.linkEntry(location, e.file)
 }

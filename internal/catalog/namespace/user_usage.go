@@ -58,7 +58,7 @@ func refundLease(tx *state.Tx, user string) {
 type metadataCharge struct {
 	owner      string
 	addedBytes int64
-	// adoptedBytes are those of inodes from feature level 1. They cause no refusal, because a removal can add some.
+	// adoptedBytes cause no refusal, because a removal adds them: inodes from feature level 1, and large past entries.
 	adoptedBytes uint64
 }
 
@@ -78,8 +78,15 @@ func (e *editor) setExtendedAttributes(file *protocol.FileInfo, attributes []*pr
 	}
 }
 
-// settleUsage stores the charges, and checks them and the quotas. It ends each successful use of an editor.
+// settleUsage stores the charges, and checks them and the quotas.
 func (e *editor) settleUsage() error {
+	switch {
+	case e.historyBytes == 0:
+	case e.hasOtherThanRemovals:
+		e.findCharge(e.caller.User).addedBytes += int64(e.historyBytes)
+	default:
+		e.findCharge(e.caller.User).adoptedBytes += e.historyBytes
+	}
 	for _, charge := range e.charges {
 		row := updateUserUsage(e.tx, charge.owner, func(row *catalogpb.UserUsage) {
 			row.MetadataBytes += uint64(charge.addedBytes) + charge.adoptedBytes
@@ -102,8 +109,10 @@ func checkUserMetadata(reader state.Reader, user string, metadataBytes uint64) e
 
 func refundMetadata(tx *state.Tx, purged *protocol.FileInfo) {
 	if purged.ChangedTime != 0 {
-		updateUserUsage(tx, purged.Owner, func(row *catalogpb.UserUsage) {
-			row.MetadataBytes -= min(row.MetadataBytes, measureMetadata(purged))
-		})
+		refundMetadataBytes(tx, purged.Owner, measureMetadata(purged))
 	}
+}
+
+func refundMetadataBytes(tx *state.Tx, user string, size uint64) {
+	updateUserUsage(tx, user, func(row *catalogpb.UserUsage) { row.MetadataBytes -= min(row.MetadataBytes, size) })
 }

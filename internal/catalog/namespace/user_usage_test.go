@@ -26,6 +26,11 @@ func (f *fixture) requireExactUserUsage() {
 		for _, row := range trash.Scan(reader, nil, nil) {
 			addFile(row.File)
 		}
+		for _, record := range changeRecords.Scan(reader, nil, nil) {
+			if record.MetadataBytes > 0 {
+				expected[record.User] += record.MetadataBytes
+			}
+		}
 		for key, row := range userUsage.Scan(reader, nil, nil) {
 			if row.MetadataBytes > 0 {
 				actual[key.Text(0)] = row.MetadataBytes

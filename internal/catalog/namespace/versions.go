@@ -4,7 +4,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -20,20 +19,6 @@ func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64
 		},
 		CreatedRevision: tx.Revision(),
 	})
-}
-
-// supersedeVersion starts the retention of file's version, which was last current at path.
-func supersedeVersion(tx *state.Tx, file *protocol.FileInfo, path string) {
-	key := state.NewKey(file.Version)
-	row := versions.Get(tx, key)
-	row.SupersededEpoch = GetEpoch(tx)
-	row.Author = file.Author
-	row.ModifiedTime = file.ModifiedTime
-	if state.GetLevel(tx) >= feature.Level2 {
-		row.CommitTime, row.Path = file.CommitTime, path
-	}
-	versions.Put(tx, key, row)
-	purgeQueue.push(tx, row.SupersededEpoch, file.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION})
 }
 
 func isVersionRetained(reader state.Reader, version uint64) bool {

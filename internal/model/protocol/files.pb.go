@@ -101,6 +101,8 @@ type FileInfo struct {
 	WriteAccess *WriteAccess `protobuf:"bytes,16,opt,name=write_access,json=writeAccess,proto3" json:"write_access,omitempty"`
 	// Set by ListDirectory with includes_deleted.
 	IsDeleted bool `protobuf:"varint,17,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Only in the catalog's rows: the revision that wrote the row, or 0 if that was below feature level 3.
+	StartRevision uint64 `protobuf:"varint,18,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	// Set by ListDirectory without includes_deleted, if the entry has any.
 	OmitsExtendedAttributes bool `protobuf:"varint,24,opt,name=omits_extended_attributes,json=omitsExtendedAttributes,proto3" json:"omits_extended_attributes,omitempty"`
 	unknownFields           protoimpl.UnknownFields
@@ -254,6 +256,13 @@ func (x *FileInfo) GetIsDeleted() bool {
 		return x.IsDeleted
 	}
 	return false
+}
+
+func (x *FileInfo) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
 }
 
 func (x *FileInfo) GetOmitsExtendedAttributes() bool {
@@ -800,7 +809,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x8e\x05\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xb5\x05\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -821,7 +830,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\bidentity\x18\x0f \x01(\x04R\bidentity\x128\n" +
 	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12:\n" +
+	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12%\n" +
+	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12:\n" +
 	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"\x98\x01\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +

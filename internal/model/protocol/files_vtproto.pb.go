@@ -61,6 +61,13 @@ func (m *FileInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.StartRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartRevision))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.IsDeleted {
 		i--
 		if m.IsDeleted {
@@ -729,6 +736,9 @@ func (m *FileInfo) SizeVT() (n int) {
 	if m.IsDeleted {
 		n += 3
 	}
+	if m.StartRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartRevision))
+	}
 	if m.OmitsExtendedAttributes {
 		n += 3
 	}
@@ -1356,6 +1366,25 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDeleted = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRevision", wireType)
+			}
+			m.StartRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 24:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OmitsExtendedAttributes", wireType)

@@ -143,7 +143,11 @@ type Location struct {
 	Parent uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
 	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	// successor is the inode of the file that this deleted one was renamed over, or 0.
-	Successor     uint64 `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	Successor uint64 `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
+	// The location is current in [start_revision, end_revision). Feature level 3 sets the start when it links the inode,
+	// and the end when it moves or deletes it.
+	StartRevision uint64 `protobuf:"varint,4,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +199,20 @@ func (x *Location) GetName() string {
 func (x *Location) GetSuccessor() uint64 {
 	if x != nil {
 		return x.Successor
+	}
+	return 0
+}
+
+func (x *Location) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *Location) GetEndRevision() uint64 {
+	if x != nil {
+		return x.EndRevision
 	}
 	return 0
 }
@@ -304,7 +322,9 @@ type Version struct {
 	PurgeDeferred bool  `protobuf:"varint,8,opt,name=purge_deferred,json=purgeDeferred,proto3" json:"purge_deferred,omitempty"`
 	CommitTime    int64 `protobuf:"fixed64,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The path at which the version was superseded. Reading the version needs a grant for it, wherever its file moves.
-	Path          string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	Path string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
+	// The revision that superseded the version at feature level 3. VersionRoot.created_revision is its start.
+	EndRevision   uint64 `protobuf:"varint,11,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +427,13 @@ func (x *Version) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *Version) GetEndRevision() uint64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
 }
 
 // VersionRoot is a row of the (family, version) index that garbage collection marks from.
@@ -1024,11 +1051,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"/internal/catalog/namespace/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\"K\n" +
 	"\vEntryHeader\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"T\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\x9e\x01\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
-	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\"\xc5\x01\n" +
+	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\x12%\n" +
+	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
+	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\"\xc5\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
@@ -1037,7 +1066,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
-	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\"\xb4\x02\n" +
+	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\"\xd7\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -1050,7 +1079,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\vcommit_time\x18\t \x01(\x10R\n" +
 	"commitTime\x12\x12\n" +
 	"\x04path\x18\n" +
-	" \x01(\tR\x04path\"\x85\x01\n" +
+	" \x01(\tR\x04path\x12!\n" +
+	"\fend_revision\x18\v \x01(\x04R\vendRevision\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +

@@ -1,0 +1,128 @@
+package namespace
+
+import (
+	"iter"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// These are part of the stored format.
+const (
+	// maxRecordItemCount bounds the changes and tasks of one record, and so the work of reading or purging it.
+	maxRecordItemCount = 128
+	// freeHistoryBytes of a past entry, or of a change's paths, are not charged to the user's metadata.
+	freeHistoryBytes = 512
+	// maxClockAdjustment bounds how far a change's time is advanced to keep the times in order.
+	maxClockAdjustment = time.Minute
+)
+
+func newChange(kind protocol.Change_Kind, path string, parent uint64, file *protocol.FileInfo) *protocol.Change {
+	return &protocol.Change{
+		Kind: kind, Path: path, Parent: parent,
+		Type: file.Type, Inode: file.Inode, Version: file.Version, Size: file.Root.GetSize(),
+	}
+}
+
+func (p *resolvedPath) newChange(kind protocol.Change_Kind) *protocol.Change {
+	return newChange(kind, p.String(), p.getParentInode(), p.file)
+}
+
+// appendChange adds change to the change log.
+func (w *entryWriter) appendChange(change *protocol.Change) {
+	if w.keepsHistory() {
+		w.prepareRecord(len(change.Path) + len(change.OldPath))
+		w.record.Changes = append(w.record.Changes, change)
+		w.hasOtherThanRemovals = w.hasOtherThanRemovals || change.Kind != protocol.Change_REMOVED
+	}
+}
+
+// prepareRecord makes room in w.record for one item, which keeps itemSize bytes until the record is purged.
+func (w *entryWriter) prepareRecord(itemSize int) {
+	if w.itemCount == maxRecordItemCount {
+		w.storeRecord()
+	}
+	w.itemCount++
+	if itemSize > freeHistoryBytes {
+		w.record.MetadataBytes += uint64(itemSize - freeHistoryBytes)
+	}
+}
+
+// storeRecord stores w.record, unless it is empty, and begins the next one.
+func (w *entryWriter) storeRecord() {
+	if w.itemCount == 0 {
+		return
+	}
+	record, clockTime := &w.record, w.caller.GetTime()
+	record.Epoch, record.User, record.Time = GetEpoch(w.tx), w.caller.GetUser(), int64(lastChangeTime.Get(w.tx))
+	if clockTime > record.Time {
+		record.Time = clockTime
+		lastChangeTime.Set(w.tx, uint64(clockTime))
+	} else if record.Time-clockTime > int64(maxClockAdjustment) {
+		record.ClockTime = clockTime
+	}
+	changeRecords.Put(w.tx, state.NewKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
+	w.storedRecordCount++
+	w.historyBytes += record.MetadataBytes
+	w.record, w.itemCount = catalogpb.ChangeRecord{}, 0
+}
+
+// scanDueRecords yields the records that may be purged (R4), oldest first.
+func scanDueRecords(reader state.Reader) iter.Seq2[state.Key, *catalogpb.ChangeRecordTasks] {
+	return func(yield func(state.Key, *catalogpb.ChangeRecordTasks) bool) {
+		limit, first := purgeBefore.Get(reader), changeLogStart.Get(reader, nil).GetPosition()+1
+		for key, record := range changeTasks.Scan(reader, state.NewKey(first), nil) {
+			if record.Epoch >= limit || !yield(key, record) {
+				return
+			}
+		}
+	}
+}
+
+// measurePurgeCost returns the share of RunTasks.RowLimit that record uses. That of a usual commit is 1, so that
+// runDueTasks outpaces the writers.
+func measurePurgeCost(record *catalogpb.ChangeRecordTasks) int {
+	const pastRowsPerUnit = 4
+	pastRowCount := len(record.EndedEntries) + len(record.EndedLocations)/2
+	return max(1, len(record.SupersededVersions)+len(record.DeletedEntries)+pastRowCount/pastRowsPerUnit)
+}
+
+// purgeChangeRecords purges the due records and the rows that they list. It reports whether none remains.
+func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
+	var start *catalogpb.ChangeLogStart
+	isFinished = true
+	for key, record := range scanDueRecords(b.tx) {
+		if b.isFull() {
+			isFinished = false
+			break
+		}
+		b.rowCount += measurePurgeCost(record)
+		purgeChangeRecord(b.tx, key, record)
+		start = &catalogpb.ChangeLogStart{Position: key.Uint64(0), Time: record.Time}
+	}
+	if start != nil {
+		changeLogStart.Put(b.tx, nil, start)
+	}
+	return isFinished
+}
+
+func purgeChangeRecord(tx *state.Tx, key state.Key, record *catalogpb.ChangeRecordTasks) {
+	changeRecords.Delete(tx, key)
+	for _, entryKey := range record.EndedEntries {
+		pastEntries.Delete(tx, newPastEntryKey(entryKey, protocol.GetChangeRevision(key.Uint64(0))))
+	}
+	for pairs := record.EndedLocations; len(pairs) > 0; pairs = pairs[2:] {
+		pastLocations.Delete(tx, newPastLocationKey(pairs[0], pairs[1]))
+	}
+	for _, version := range record.SupersededVersions {
+		purgeVersion(tx, version)
+	}
+	for _, trashKey := range record.DeletedEntries {
+		purgeTrashEntry(tx, record.Epoch, trashKey)
+	}
+	if record.MetadataBytes > 0 {
+		refundMetadataBytes(tx, record.User, record.MetadataBytes)
+	}
+}

@@ -1,0 +1,169 @@
+package namespace
+
+import (
+	"encoding/binary"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// entryWriter makes every write of one command to entries, locations and trash, except for purges.
+//
+// From feature level 3 on, an entry or a location is current in the revisions [start, end). An absent start is 0. A row
+// that ends is copied to pastEntries or pastLocations, unless it has started in the same command, and is listed in the
+// command's ChangeRecord, which purges it after the retention period.
+type entryWriter struct {
+	tx    *state.Tx
+	level feature.Level
+	// caller is nil for a command that changes nothing visible.
+	caller *catalogpb.Caller
+	// firstNewID is the lowest ID that the command can allocate.
+	firstNewID uint64
+	// record has the itemCount changes and tasks that are not stored yet. It follows storedRecordCount others.
+	record            catalogpb.ChangeRecord
+	itemCount         int
+	storedRecordCount uint64
+	// historyBytes is the sum of the records' MetadataBytes.
+	historyBytes uint64
+	// hasOtherThanRemovals is true once a change has a kind other than Change_REMOVED.
+	hasOtherThanRemovals bool
+}
+
+func newEntryWriter(tx *state.Tx, caller *catalogpb.Caller) entryWriter {
+	return entryWriter{tx: tx, level: state.GetLevel(tx), caller: caller, firstNewID: lastID.Get(tx) + 1}
+}
+
+func (w *entryWriter) keepsHistory() bool { return w.level >= feature.Level3 }
+
+// newPastEntryKey orders the past rows of one name by their end, so one seek finds the row of any revision. It is
+// inlined, so that a key of the usual length stays on the stack.
+func newPastEntryKey(entryKey state.Key, endRevision uint64) state.Key {
+	const usualLength = 64
+	return binary.BigEndian.AppendUint64(append(append(make(state.Key, 0, usualLength), entryKey...), 0), endRevision)
+}
+
+// newPastLocationKey orders an inode's past locations from newest to oldest, so one seek finds the last one that has
+// started by any revision, even if it has ended.
+func newPastLocationKey(inode, startRevision uint64) state.Key {
+	return state.NewKey(inode, ^startRevision)
+}
+
+// putEntry stores file at key, which may hold an earlier row.
+func (w *entryWriter) putEntry(key state.Key, file *protocol.FileInfo) {
+	w.endEntry(key)
+	w.insertEntry(key, file)
+}
+
+// insertEntry stores file at a key that is absent.
+func (w *entryWriter) insertEntry(key state.Key, file *protocol.FileInfo) {
+	if w.keepsHistory() {
+		file.StartRevision = w.tx.Revision()
+	}
+	entries.Put(w.tx, key, file)
+}
+
+func (w *entryWriter) deleteEntry(key state.Key) {
+	w.endEntry(key)
+	entries.Delete(w.tx, key)
+}
+
+// linkEntry stores file at a location that is absent, and new for its inode.
+func (w *entryWriter) linkEntry(location *catalogpb.Location, file *protocol.FileInfo) {
+	w.insertEntry(newEntryKey(location.Parent, location.Name), file)
+	w.putLocation(file, location)
+}
+
+func (w *entryWriter) endEntry(key state.Key) {
+	if !w.keepsHistory() {
+		return
+	}
+	encoded, exists := entries.GetEncoded(w.tx, key)
+	if !exists || catalogpb.DecodeStartRevision(encoded) == w.tx.Revision() {
+		return
+	}
+	pastEntries.PutEncoded(w.tx, newPastEntryKey(key, w.tx.Revision()), encoded)
+	w.prepareRecord(len(encoded))
+	w.record.EndedEntries = append(w.record.EndedEntries, append([]byte(nil), key...))
+}
+
+// putLocation ends the earlier location of file, if it has one, and stores location.
+func (w *entryWriter) putLocation(file *protocol.FileInfo, location *catalogpb.Location) {
+	if w.keepsHistory() {
+		// An inode that this command has created has no earlier location, and reading an absent row is slow.
+		if file.Inode < w.firstNewID {
+			w.keepPastLocation(file.Inode, locations.Get(w.tx, state.NewKey(file.Inode)))
+		}
+		location.StartRevision = w.tx.Revision()
+	}
+	locations.Put(w.tx, state.NewKey(file.Inode), location)
+}
+
+// keepPastLocation ends row, unless it is nil or has ended already.
+func (w *entryWriter) keepPastLocation(inode uint64, row *catalogpb.Location) {
+	if row == nil || row.EndRevision != 0 {
+		return
+	}
+	if row.EndRevision = w.tx.Revision(); row.StartRevision < row.EndRevision {
+		pastLocations.Put(w.tx, newPastLocationKey(inode, row.StartRevision), row)
+		w.prepareRecord(0)
+		w.record.EndedLocations = append(w.record.EndedLocations, inode, row.StartRevision)
+	}
+}
+
+// trashEntry moves the entry at location to the trash. successor is the inode that it is renamed over, or 0.
+func (w *entryWriter) trashEntry(location *catalogpb.Location, row *catalogpb.TrashEntry, successor uint64) {
+	deletion, locationKey := lastID.Increment(w.tx), state.NewKey(row.File.Inode)
+	trashKey := newTrashKey(location, deletion)
+	w.deleteEntry(newEntryKey(location.Parent, location.Name))
+	trash.Put(w.tx, trashKey, row)
+	if w.keepsHistory() {
+		location = locations.Get(w.tx, locationKey)
+		w.keepPastLocation(row.File.Inode, location)
+		w.prepareRecord(0)
+		w.record.DeletedEntries = append(w.record.DeletedEntries, trashKey)
+	} else {
+		purgeQueue.push(w.tx, row.DeletedEpoch, deletion,
+			&catalogpb.Task{Kind: catalogpb.Task_PURGE_TRASH_ENTRY, Key: trashKey})
+	}
+	// The successor lets the file's inode paths and locks follow it.
+	if w.keepsHistory() || successor != 0 && w.level >= feature.Level2 {
+		location.Successor = successor
+		locations.Put(w.tx, locationKey, location)
+	}
+}
+
+// supersedeVersion starts the retention of file's version, which was last current at path.
+func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string) {
+	key := state.NewKey(file.Version)
+	row := versions.Get(w.tx, key)
+	row.SupersededEpoch = GetEpoch(w.tx)
+	row.Author = file.Author
+	row.ModifiedTime = file.ModifiedTime
+	if w.level >= feature.Level2 {
+		row.CommitTime, row.Path = file.CommitTime, path
+	}
+	if w.keepsHistory() {
+		row.EndRevision = w.tx.Revision()
+		w.prepareRecord(0)
+		w.record.SupersededVersions = append(w.record.SupersededVersions, file.Version)
+	} else {
+		purgeQueue.push(w.tx, row.SupersededEpoch, file.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION})
+	}
+	versions.Put(w.tx, key, row)
+}
+
+// findPastEntry returns the entry that key had at revision, or nil. The revision must be within the change log.
+func findPastEntry(reader state.Reader, key state.Key, revision uint64) *protocol.FileInfo {
+	if file := entries.Get(reader, key); file != nil && file.StartRevision <= revision {
+		return file
+	}
+	for _, file := range pastEntries.Scan(reader, newPastEntryKey(key, revision+1), key.AppendText("\x01")) {
+		if file.StartRevision <= revision {
+			return file
+		}
+		break
+	}
+	return nil
+}
