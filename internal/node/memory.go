@@ -3,9 +3,9 @@ package node
 import (
 	"context"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
@@ -15,8 +15,7 @@ const (
 	// which the runtime does not count.
 	baseMemoryBudget = 216 << 20
 	// A memory limit is a multiple of memoryLimitStep above the budget, because each change stops the world.
-	memoryLimitStep     = 16 << 20
-	memoryLimitInterval = 200 * time.Millisecond
+	memoryLimitStep = 16 << 20
 )
 
 func readRuntimeBytes(name string) int64 {
@@ -39,11 +38,20 @@ func LimitMemory(ctx context.Context, budget int64) {
 	if limit != math.MaxInt64 {
 		return
 	}
-	for sched.Sleep(ctx, sched.System, memoryLimitInterval) == nil {
+	for waitForCollection(ctx) {
 		liveBytes := readRuntimeBytes("/gc/heap/live") + readRuntimeBytes("/memory/classes/heap/stacks")
 		if next := computeMemoryLimit(budget, liveBytes); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
 		}
 	}
+}
+
+// waitForCollection returns true after the next garbage collection, which alone changes the live size, and false once
+// ctx has ended.
+func waitForCollection(ctx context.Context) bool {
+	collected := sched.NewSignal()
+	// An object with a pointer shares its allocation with no other, so the next collection frees it.
+	runtime.AddCleanup(new(*byte), sched.Signal.Notify, collected)
+	return sched.System.Wait(ctx, collected, sched.NoTimeout)
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,5 +14,16 @@ func TestMemoryLimitExceedsTheBudgetOnlyForALargeLiveHeap(t *testing.T) {
 		limit := computeMemoryLimit(baseMemoryBudget, liveBytes)
 		require.Greater(t, limit, liveBytes*5/4)
 		require.Less(t, limit, liveBytes*3/2)
+	}
+}
+
+func TestEachCollectionEndsTheWait(t *testing.T) {
+	for range 3 {
+		result := make(chan bool, 1)
+		go func() { result <- waitForCollection(t.Context()) }()
+		for len(result) == 0 {
+			runtime.GC()
+		}
+		require.True(t, <-result)
 	}
 }

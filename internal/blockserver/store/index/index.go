@@ -114,6 +114,10 @@ func (x *Index) buildPebbleOptions(cacheSize int64) *pebble.Options {
 		options.TargetFileSizes[level] = tableSize
 	}
 	options.Experimental.FileCacheShards = 1
+	// The default scheduler wakes ten times a second to notice a higher limit on concurrent compactions. With a fixed
+	// limit, each compaction that ends starts the next.
+	options.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Rows consist mostly of checksums, which do not compress.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
