@@ -39,7 +39,7 @@ release:
 	scripts/release.sh dist
 
 # Writes the archive that tests the current stored formats. Once a format is released, its archive never changes.
-FORMAT_ARCHIVE ?= version2
+FORMAT_ARCHIVE ?= version3
 format-archive:
 	go test ./test/operations -count 1 -run 'TestStoredFormats|TestRecordedLogs' -write-archive $(FORMAT_ARCHIVE)
 

@@ -43,9 +43,13 @@ type fixture struct {
 
 // startFixture also makes the test parallel, because these tests mostly wait for timers.
 func startFixture(t *testing.T, blockServerCount int, settings ...string) *fixture {
-	t.Parallel()
 	options := clustertest.NewOptions(settings...)
 	options.BlockServerCount = blockServerCount
+	return startFixtureWithOptions(t, options)
+}
+
+func startFixtureWithOptions(t *testing.T, options devcluster.Options) *fixture {
+	t.Parallel()
 	f := &fixture{clustertest.Start(t, options), t, map[string][]byte{}}
 	f.WaitUntilHealthy(t)
 	return f

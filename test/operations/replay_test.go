@@ -24,6 +24,7 @@ import (
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -50,20 +51,26 @@ type recordedEntry struct {
 // Replicas of two releases apply the same entries during an upgrade, so the effect of a released entry
 // must never change.
 func TestRecordedLogs(t *testing.T) {
-	if *newArchiveName != "" {
-		f := startFixture(t, 4, "retention=0")
-		writeRecordedLog(t, filepath.Join(archiveDirectory, *newArchiveName+recordedLogSuffix),
-			replayEntries(t, f.recordEntries()))
-	}
 	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*"+recordedLogSuffix))
 	require.NoError(t, err)
+	// The entries of a level may change until its release, so until then each run records its own log.
+	if *newArchiveName != "" || len(paths) < int(feature.SupportedLevel) {
+		path := filepath.Join(t.TempDir(), "unreleased"+recordedLogSuffix)
+		if *newArchiveName != "" {
+			path = filepath.Join(archiveDirectory, *newArchiveName+recordedLogSuffix)
+		}
+		options := clustertest.NewOptions("retention=0")
+		options.BlockServerCount, options.ProxyCount = 4, 1
+		writeRecordedLog(t, path, replayEntries(t, startFixtureWithOptions(t, options).recordEntries()))
+		paths = append(paths, path)
+	}
 	var hasChangedState [math.MaxUint8 + 1]bool
 	for _, path := range paths {
 		expected := readRecordedLog(t, path)
 		for offset, entry := range replayEntries(t, expected) {
 			require.Equal(t, expected[offset].StateHash, entry.StateHash,
 				"%s: command id=%d at index=%d has another effect than when it was recorded. Put the new behavior "+
-					"behind a new feature level; only if this format is unreleased, run `make format-archive`",
+					"behind a new feature level",
 				path, entry.Command[0], entry.Index)
 			if offset == 0 || entry.StateHash != expected[offset-1].StateHash {
 				hasChangedState[entry.Command[0]] = true
@@ -77,7 +84,7 @@ func TestRecordedLogs(t *testing.T) {
 			require.NotPanics(t, func() {
 				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)
 			},
-				"command id=%d changes the state in no recorded log: extend runEveryCommand, and record a log", id)
+				"command id=%d changes the state in no recorded log: extend runEveryCommand", id)
 		}
 	}
 }
@@ -192,6 +199,8 @@ func (f *fixture) runEveryCommand() {
 		"catalog backup-schedule --directory DIRECTORY", "config set retention=0",
 	)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")
+	require.NoError(f.t, f.StopNode(f.t.Context(), "proxy-1"))
+	runCommands("proxy remove proxy-1")
 	server := f.listNodes(blockServerRole)[0]
 	f.killNodes(server)
 	f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool { return !status.Healthy })
