@@ -120,7 +120,7 @@ still 1.7 s without Go's collector, with no applier above 35% busy. The backlog 
 ### The large catalog
 
 [Earlier runs](metadata-scale.md) had 64 writers, whose rate latency bounds, and showed 99% of a small catalog's rate. With 512, one run on a 32-core VM gave 85% for
-Zipf commits and 32% for uniform ones ([figures](../docs/internals/scaling.md#catalog)). The process used 1 of its 8 GiB, so larger caches and more
+Zipf commits and 32% for uniform ones ([figures](measurements/scaling.md#catalog)). The process used 1 of its 8 GiB, so larger caches and more
 than 8 prefetch workers are the first things to try. Neither was tried, and that run has no profile.
 
 **Its restart took 61 s,** all of it before the node listened; at 30% of the size on the loaded 8-core VM it took 7 s. The cause is unconfirmed. Pebble's `Open`

@@ -46,7 +46,7 @@ and the operator moves them. A second copy of such a directory is only an old di
 
 ## Large inputs
 
-[Timing each command](../docs/internals/command-timings.md) showed that `ls --json` used the most memory: 183 MiB for 100,000
+[Timing each command](measurements/command-timings.md) showed that `ls --json` used the most memory: 183 MiB for 100,000
 entries, because it held the entries and several copies of their text. It now prints 10,000 entries at a time, and gives
 the same bytes with 50 MiB. The table went from 95 to 44 MiB, and its columns are aligned within each page only.
 

@@ -1,6 +1,6 @@
 # Commands and calls on large inputs
 
-[The timings](../docs/internals/command-timings.md) put each operation in one row, with small and large inputs side by side. No
+[The timings](measurements/command-timings.md) put each operation in one row, with small and large inputs side by side. No
 library call turned out to grow with file size, clone depth or directory size beyond the data that it returns or copies. The
 gaps were in tree transfers and in the mount. "Idle" below means 8 cores of an idle 32-core VM that ran the whole cluster.
 

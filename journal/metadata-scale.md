@@ -3,7 +3,7 @@
 ## Problem
 
 A few TB of blocks cannot show 100 million versions, 100 million index rows or a billion references. `test/scale`
-generates them. [Scaling](../docs/internals/scaling.md) has the figures.
+generates them. [Scaling](measurements/scaling.md) has the figures.
 
 ## Generating
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs a test cluster and its load on many machines. docs/internals/scaling.md has the sequence of a whole run.
+# Runs a test cluster and its load on many machines.
 #
 #   fleet.sh generate FLEET_DIRECTORY [NAME=VALUE]... <INVENTORY
 #       builds the commit HEAD and configures every node. The assignments override fleet_plan.sh

@@ -1,4 +1,4 @@
-"""Plot latency against offered load, for each block size. docs/internals/performance.md has the command."""
+"""Plot latency against offered load, for each block size. Usage: plot_latency.py LATENCY_CSV."""
 
 import argparse
 import csv

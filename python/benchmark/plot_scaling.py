@@ -1,4 +1,4 @@
-"""Plot the timelines of the many-machine runs. docs/internals/scaling.md has the command."""
+"""Plot the timelines of the many-machine runs. Usage: plot_scaling.py TIMELINE_CSV."""
 
 import argparse
 import csv

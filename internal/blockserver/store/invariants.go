@@ -10,7 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
-// These assertions repeat the rules of docs/reference/promises.md where bytes are freed. A violation takes the store
+// These assertions repeat the rules of docs/internals/rules.md where bytes are freed. A violation takes the store
 // offline, after which no edit becomes durable and so nothing is deallocated.
 
 func (d *disk) failInvariant(format string, arguments ...any) error {

@@ -1,4 +1,6 @@
-# Command timings
+# Command timings up to v0.3.0
+
+This was a page of the manual. [Performance](../../docs/internals/performance.md) has the current figures.
 
 - A clone takes the same time at every size: 1.2 to 1.5 ms as `Copy`, and 20 to 23 ms as a command, of which start-up and
   connecting take 15.
@@ -161,4 +163,4 @@ Medians of five runs, in milliseconds. The mount's rows include the start of the
 
 On the directory, Python's `list_directory` 0.9 s. Reading the 20 GB file through the
 mount takes 24 s, which is 37% of the library's rate: it also fills 20 GB of page cache. The pages on
-[the mount](../guide/mount.md#performance) and [Python](../guide/python.md#performance) give the rates for smaller files.
+[the mount](../../docs/internals/performance.md#the-mount) and [Python](../../docs/internals/performance.md#python) give the rates for smaller files.

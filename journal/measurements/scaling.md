@@ -1,4 +1,6 @@
-# Scaling
+# Scaling up to v0.3.0
+
+This was a page of the manual. [Performance](../../docs/internals/performance.md) has the current figures.
 
 ## On one machine
 
@@ -99,10 +101,10 @@ losses of quorum and of all servers. The 100 stores keep the one disk saturated.
 These were VMs whose traffic passes through user-space tunnels. The tunnels took about a third of the CPU time in use, and
 processors differed by up to a factor of 2. The clusters used TLS, 64 KiB blocks, `epoch_interval` 2s, `lease_ttl` 30s, `retention`
 and `grace_period` 5s, `cycle_interval` 20s and `repair_delay` 90s. Each figure is from one run. In run A the catalog replicas were
-restarted twice with [experimental changes](../../journal/many-clients.md#the-full-size-run), at about 250 and 330 s.
+restarted twice with [experimental changes](../many-clients.md#the-full-size-run), at about 250 and 330 s.
 
 `cowstore bench --latency-log` gives the latencies,
-which for run A are pooled over all processes. Beside the load, `faults record` ([testing.md](testing.md)) ran on each client machine.
+which for run A are pooled over all processes. Beside the load, `faults record` ([testing.md](../../docs/internals/testing.md)) ran on each client machine.
 It recorded 1.2 million calls in run A and 5.6 million in run B, with no broken promise. `cowstore bench` got no wrong answer.
 
 ![Rates, latency and space over time](scaling/timeline.svg)
@@ -156,7 +158,7 @@ Run B reached 11,687 publishes/s with 78,995 reads/s on 150 machines, or 78 for 
 
 ### Repeating the run
 
-The current build has not run at full size, and [a rehearsal at a tenth of it failed](../../journal/full-size-run.md).
+The current build has not run at full size, and [a rehearsal at a tenth of it failed](../full-size-run.md).
 
 `scripts/fleet.sh generate DIRECTORY <INVENTORY` builds one commit and configures every node; `scripts/fleet_plan.sh` has the sizes and timers.
 Copy the directory to every host, and run each step on all hosts with any parallel shell, as `DIRECTORY/fleet.sh on HOST STEP`.
