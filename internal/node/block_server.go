@@ -47,6 +47,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Rack:      node.Rack,
 	}
 	options.Catalog.ObserveClientCount(assumedServerCount)
+	options.Catalog.PreferFollowers()
 	options.RelayCacheSize = getRelayCacheSize(node)
 	server := blockserver.New(options)
 	defer closeStores(server.Stores)
@@ -73,11 +74,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Scheduler: sched.System, Catalog: options.Catalog, Stores: server.Stores, GetFreeBytes: server.GetFreeBytes,
 		GetIdentities: func() *protocol.IdentityList { return filter.identities.Load() },
 	})
-	filter = installRevocationFilter(&mux, func(
-		ctx context.Context, request *protocol.ListRevocationsRequest,
-	) (*protocol.RevocationList, error) {
-		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
-	})
+	filter = installRemoteRevocationFilter(&mux, options.Catalog)
 	metricSource := metrics.NewBlockServerSource(server)
 	storeCount := int64(len(node.Stores))
 	cacheSize := storeCount * store.GetHeapCacheSize(int64(node.CacheSize)/storeCount)

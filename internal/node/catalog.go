@@ -171,6 +171,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	serverOptions := transport.ServerOptions{
 		GetLevel: server.Database.GetLocalLevel, AddArrivingRequests: server.NodeCheck.Clients.AddPendingRequests,
+		GetProxyFlushInterval: server.Credits.GetFlushInterval,
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
 		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),

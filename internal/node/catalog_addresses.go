@@ -32,14 +32,23 @@ const (
 	addressSaveInterval    = 250 * time.Millisecond
 )
 
-// loadCatalogAddresses returns the saved addresses, then the configured ones. It skips what is unreadable.
-func loadCatalogAddresses(node config.BlockServer) (addresses []string) {
-	var candidates []string
+func loadCatalogAddresses(node config.BlockServer) []string {
+	var paths []string
 	for _, configured := range node.Stores {
-		content, _ := os.ReadFile(filepath.Join(configured.Directory, catalogAddressFileName))
+		paths = append(paths, filepath.Join(configured.Directory, catalogAddressFileName))
+	}
+	return mergeCatalogAddresses(paths, node.Catalogs)
+}
+
+// mergeCatalogAddresses returns the addresses that are saved at paths, then the configured ones. It skips what is
+// unreadable.
+func mergeCatalogAddresses(paths, configured []string) (addresses []string) {
+	var candidates []string
+	for _, path := range paths {
+		content, _ := os.ReadFile(path)
 		candidates = append(candidates, strings.Fields(string(content))...)
 	}
-	for _, address := range append(candidates, node.Catalogs...) {
+	for _, address := range append(candidates, configured...) {
 		if config.ValidateAddress("catalogs", address) == nil && !slices.Contains(addresses, address) {
 			addresses = append(addresses, address)
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/metrics"
+	"github.com/timbrel-animation/cowstore/internal/proxy"
 )
 
 // registrationInterval bounds how long a removed proxy runs on, and a restored catalog lacks a proxy.
@@ -30,18 +32,25 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 		return err
 	}
 	defer caller.Close()
-	catalog := catalogclient.New(sched.System, caller, node.Catalogs, catalogTimeout)
+	addressPath := filepath.Join(node.ConfigDirectory, catalogAddressFileName)
+	server := proxy.New(proxy.Options{
+		Scheduler: sched.System, Logger: slog.Default(), Identity: node.Peer(), Caller: caller,
+		CatalogAddresses: mergeCatalogAddresses([]string{addressPath}, node.Catalogs),
+	})
+	catalog := server.Catalog
 	registration := &proxyRegistration{catalog: catalog, request: &protocol.Proxy{Address: node.Address, Rack: node.Rack}}
 
 	var mux rpc.Mux
-	rpc.Handle(&mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	server.RegisterHandlers(&mux)
 	// A proxy runs only at this level.
 	getLevel := func() feature.Level { return feature.Level3 }
 	registerProgramHandler(&mux, getLevel)
 	mux.Wrap(WrapHandler)
+	filter := installRemoteRevocationFilter(&mux, catalog)
 	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: getLevel},
-		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, func(metrics.Scrape) {}),
-		registration.run,
+		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, metrics.NewProxySource(server)),
+		registration.run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run),
+		newInfallibleTask(func(ctx context.Context) { runAddressSaver(ctx, catalog, addressPath) }),
 	)
 }
 

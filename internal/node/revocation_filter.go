@@ -11,12 +11,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 const (
 	pollInterval = time.Second
 	// fetchTimeout ends a request to a replica that hangs, so that the next one can find the leader.
 	fetchTimeout = 5 * time.Second
+	// refreshInterval bounds the age of what protocol.RevocationTopic does not announce.
+	refreshInterval = 15 * time.Second
 )
 
 var errNotFetched = errcode.Unavailable.Errorf("this node has not yet fetched the revoked credentials from the catalog")
@@ -27,6 +30,8 @@ type revocationSource func(context.Context, *protocol.ListRevocationsRequest) (*
 // revocationFilter is a node's in-memory copy of the revoked credential IDs and of the identities.
 type revocationFilter struct {
 	source revocationSource
+	// waitForChange returns when source may have another answer.
+	waitForChange func(context.Context)
 	// list is nil until the first fetch, so that a restart readmits nobody.
 	list    atomic.Pointer[protocol.RevocationList]
 	changed sched.Signal
@@ -36,7 +41,7 @@ type revocationFilter struct {
 
 // installRevocationFilter puts a revocationFilter in front of every handler that mux has.
 func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationFilter {
-	filter := &revocationFilter{source: source, changed: sched.NewSignal()}
+	filter := &revocationFilter{source: source, changed: sched.NewSignal(), waitForChange: waitForPoll}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			if proxy, isForwarded := rpc.GetProxy(ctx); isForwarded {
@@ -52,6 +57,45 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 		}
 	})
 	return filter
+}
+
+// installRemoteRevocationFilter is installRevocationFilter for a node that is no catalog replica.
+func installRemoteRevocationFilter(mux *rpc.Mux, catalog *catalogclient.Client) *revocationFilter {
+	filter := installRevocationFilter(mux, func(
+		ctx context.Context, request *protocol.ListRevocationsRequest,
+	) (*protocol.RevocationList, error) {
+		return catalogclient.Call(ctx, catalog, protocol.ListRevocations, request)
+	})
+	filter.waitForChange = (&revocationWatch{catalog: catalog}).waitForChange
+	return filter
+}
+
+func waitForPoll(ctx context.Context) {
+	_ = sched.Sleep(ctx, sched.System, pollInterval) // It fails only when ctx ends.
+}
+
+// revocationWatch follows protocol.RevocationTopic.
+type revocationWatch struct {
+	catalog *catalogclient.Client
+	version uint64
+	// hasChanged describes the last long poll.
+	hasChanged bool
+}
+
+// waitForChange falls back to polling while the watch fails, as with a catalog of v0.3.0.
+func (w *revocationWatch) waitForChange(ctx context.Context) {
+	for deadline := sched.System.Now() + refreshInterval; sched.System.Now() < deadline; {
+		response, err := w.catalog.AwaitChange(ctx, protocol.RevocationTopic.TopicDescriptor, w.version)
+		if err != nil {
+			waitForPoll(ctx)
+			return
+		}
+		// The fetch after a change may have reached a replica that had not derived the identities yet.
+		hadChanged := w.hasChanged
+		if w.hasChanged, w.version = response.Version != w.version, response.Version; w.hasChanged || hadChanged {
+			return
+		}
+	}
 }
 
 func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) error {
@@ -133,8 +177,10 @@ func (f *revocationFilter) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		if err := f.fetchRevocations(ctx, request); err != nil {
 			slog.Debug("fetch revoked credentials", "error", err)
+			waitForPoll(ctx)
+		} else {
+			f.waitForChange(ctx)
 		}
-		_ = sched.Sleep(ctx, sched.System, pollInterval) // It fails only when ctx ends.
 	}
 }
 

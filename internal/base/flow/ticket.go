@@ -13,8 +13,8 @@ const (
 
 // Ticket is an admitted request. The methods of a nil Ticket do nothing. No method may be called while Resume waits.
 type Ticket struct {
-	queue *Queue
-	// onSuspend is nil unless WithTicket has found one.
+	// queue is nil in the ticket of WithSuspendObserver, and onSuspend without that.
+	queue     *Queue
 	onSuspend func()
 	// Queue.mutex guards the remaining fields.
 	request Request
@@ -33,7 +33,7 @@ func (t *Ticket) Suspend() {
 }
 
 func (t *Ticket) returnCost(next ticketState) {
-	if t == nil {
+	if t == nil || t.queue == nil {
 		return
 	}
 	q := t.queue
@@ -51,7 +51,7 @@ func (t *Ticket) returnCost(next ticketState) {
 // Resume waits with PriorityHigh until a suspended ticket has its cost again. It fails as Queue.Acquire does, and
 // the ticket then stays suspended. It does nothing in any other state.
 func (t *Ticket) Resume(ctx context.Context) error {
-	if t == nil {
+	if t == nil || t.queue == nil {
 		return nil
 	}
 	t.queue.mutex.Lock()
@@ -64,20 +64,17 @@ func (t *Ticket) Resume(ctx context.Context) error {
 	return t.queue.waitForAdmission(ctx, t)
 }
 
-type (
-	ticketKey          struct{}
-	suspendObserverKey struct{}
-)
+type ticketKey struct{}
 
-// WithSuspendObserver makes a ticket that WithTicket later adds to the context call onSuspend in each Suspend.
+// WithSuspendObserver returns a context whose ticket calls onSuspend in each Suspend, as do those that WithTicket adds.
 func WithSuspendObserver(ctx context.Context, onSuspend func()) context.Context {
-	return context.WithValue(ctx, suspendObserverKey{}, onSuspend)
+	return context.WithValue(ctx, ticketKey{}, &Ticket{onSuspend: onSuspend})
 }
 
 // WithTicket returns a context for GetTicket.
 func WithTicket(ctx context.Context, ticket *Ticket) context.Context {
-	if onSuspend, ok := ctx.Value(suspendObserverKey{}).(func()); ok && ticket != nil {
-		ticket.onSuspend = onSuspend
+	if outer := GetTicket(ctx); outer != nil && ticket != nil {
+		ticket.onSuspend = outer.onSuspend
 	}
 	return context.WithValue(ctx, ticketKey{}, ticket)
 }

@@ -9,9 +9,11 @@ import (
 )
 
 type (
-	priorityKey struct{}
-	originKey   struct{}
-	proxyKey    struct{}
+	priorityKey   struct{}
+	originKey     struct{}
+	proxyKey      struct{}
+	directKey     struct{}
+	connectionKey struct{}
 )
 
 // WithPriority sets the priority of the calls that use the returned context.
@@ -46,6 +48,25 @@ func WithoutOrigin(ctx context.Context) context.Context {
 func getOrigin(ctx context.Context) *Peer {
 	origin, _ := ctx.Value(originKey{}).(*Peer)
 	return origin
+}
+
+// WithoutProxies returns a context whose calls fail with errcode.Unreachable if the node's certificate is a proxy's.
+func WithoutProxies(ctx context.Context) context.Context {
+	return context.WithValue(ctx, directKey{}, true)
+}
+
+// ExcludesProxies reports whether ctx is from WithoutProxies.
+func ExcludesProxies(ctx context.Context) bool { return ctx.Value(directKey{}) != nil }
+
+// WithConnectionID returns a context for GetConnectionID.
+func WithConnectionID(ctx context.Context, connectionID uint64) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connectionID)
+}
+
+// GetConnectionID tells the clients of one node apart. It is 0 on a network without connections.
+func GetConnectionID(ctx context.Context) uint64 {
+	connectionID, _ := ctx.Value(connectionKey{}).(uint64)
+	return connectionID
 }
 
 // GetProxy returns the sender of a forwarded request. GetPeer then returns its origin.

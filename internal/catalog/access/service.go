@@ -4,8 +4,6 @@ package access
 
 import (
 	"context"
-	"fmt"
-	"hash/fnv"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -128,10 +126,7 @@ func (s *Service) listRevocations(
 
 // SetIdentities takes ownership of list, and adds it to the following answers to ListRevocations.
 func (s *Service) SetIdentities(list *protocol.IdentityList) {
-	hash := fnv.New64a()
-	fmt.Fprint(hash, list.Catalogs, list.BlockServers, list.RemovedBlockServers, list.RemovedProxies,
-		list.KeptBytesByWriter)
-	list.Fingerprint = hash.Sum64()
+	list.Fingerprint = hashIdentities(list, list.KeptBytesByWriter)
 	s.identities.Store(list)
 }
 

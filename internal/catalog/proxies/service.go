@@ -85,11 +85,12 @@ func (s *Service) removeProxy(ctx context.Context, request *protocol.RemoveProxy
 
 func (s *Service) listProxies(ctx context.Context, _ *protocol.Empty) (*protocol.ProxyList, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ProxyList, error) {
-		return &protocol.ProxyList{Proxies: s.listWithLiveness(reader)}, nil
+		return &protocol.ProxyList{Proxies: s.ListWithLiveness(reader)}, nil
 	})
 }
 
-func (s *Service) listWithLiveness(reader state.Reader) []*protocol.Proxy {
+// ListWithLiveness is List with the results of the pings of this term. On a follower every proxy is up.
+func (s *Service) ListWithLiveness(reader state.Reader) []*protocol.Proxy {
 	proxies := List(reader)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -101,7 +102,7 @@ func (s *Service) listWithLiveness(reader state.Reader) []*protocol.Proxy {
 
 // ReportStatus adds the proxies to status. One that is down costs only time, so its alert is a warning.
 func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
-	for _, proxy := range s.listWithLiveness(reader) {
+	for _, proxy := range s.ListWithLiveness(reader) {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			Name: proxy.Name, Role: protocol.ProxyRole, Address: proxy.Address, Up: proxy.Up, Current: proxy.Up,
 		})

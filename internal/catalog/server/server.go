@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
+	"github.com/timbrel-animation/cowstore/internal/catalog/credits"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -27,6 +28,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/watch"
 )
 
 // Log is the consensus layer, as implemented by consensus.Replica.
@@ -89,6 +91,9 @@ type Server struct {
 	Upgrade    *upgrade.Service
 	NodeCheck  *nodecheck.Service
 	Proxies    *proxies.Service
+	Credits    *credits.Service
+	// Watches has the topics that the catalog pushes. They are added in New.
+	Watches *watch.Hub
 
 	name      string
 	scheduler sched.Scheduler
@@ -132,6 +137,7 @@ func New(options Options) *Server {
 	}
 	server.turns.ExpandPath = namespace.NewPathExpander(database)
 	server.admission = newAdmission(scheduler, server.turns.HoldsTurn)
+	server.Credits, server.Watches = credits.NewService(options.Scheduler), server.newWatchHub()
 	server.Access = access.NewService(database, options.Authority)
 	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)
@@ -260,5 +266,9 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	// It wraps the administrative handlers, so it follows them.
 	s.Audit.RegisterHandlers(mux)
 	mux.Wrap(s.checkRevocations)
+	mux.Wrap(credits.NewClientLimiter(s.scheduler, credits.MaxDirectClientCount, s.Database.GetLocalLevel).WrapHandler)
 	mux.Wrap(s.NodeCheck.Clients.WrapHandler)
+	// These long polls are served by followers too, and pass no queue.
+	s.Credits.RegisterHandlers(mux)
+	s.Watches.RegisterHandlers(mux)
 }

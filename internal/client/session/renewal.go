@@ -201,12 +201,10 @@ func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt ins
 	if s.level < feature.SupportedLevel {
 		interval = min(interval, upgradeRenewalInterval+time.Duration(grant.GetLeaseCount())*upgradeRenewalDelayPerLease)
 	}
-	if s.options.Catalog.HasManyPeers() {
-		// Clients that start or reconnect together would renew together for ever. So each lease keeps its own phase.
-		const oddMultiplier = 0x9e3779b97f4a7c15
-		phase := time.Duration(uint64(held.id) * oddMultiplier % uint64(interval))
-		interval -= (sentAt.monotonic%interval + interval + phase) % interval
-	}
+	// Clients that start or reconnect together would renew together for ever. So each lease keeps its own phase.
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	phase := time.Duration(uint64(held.id) * oddMultiplier % uint64(interval))
+	interval -= (sentAt.monotonic%interval + interval + phase) % interval
 	held.renewalDeadline = sentAt.monotonic + interval
 	held.confirmedAt = sentAt
 	held.isSuspect = false

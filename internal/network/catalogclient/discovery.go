@@ -28,8 +28,8 @@ func (c *Client) scheduleBlockServerRefresh(delay time.Duration) {
 	c.blockServerRefreshTime.Store(new(c.scheduler.Now() + delay))
 }
 
-// refreshBlockServers asks leader for the members of the first partitions, if a refresh is due.
-func (c *Client) refreshBlockServers(ctx context.Context, leader string) {
+// refreshBlockServers asks for the members of the first partitions, if a refresh is due.
+func (c *Client) refreshBlockServers(ctx context.Context) {
 	if refreshTime := c.blockServerRefreshTime.Load(); refreshTime == nil || c.scheduler.Now() < *refreshTime {
 		return
 	}
@@ -37,7 +37,7 @@ func (c *Client) refreshBlockServers(ctx context.Context, leader string) {
 	ctx, cancel := c.scheduler.WithTimeout(ctx, membershipPollTimeout)
 	defer cancel()
 	request := &protocol.GetRoutesRequest{Partitions: []uint32{1, 2, 3, 4}}
-	response, _ := protocol.GetRoutes.Call(ctx, c.caller, leader, request) // A failure names no server.
+	response, _ := Call(ctx, c, protocol.GetRoutes, request) // A failure names no server.
 	c.ObserveBlockServers(response.GetRoutes())
 }
 

@@ -1,11 +1,12 @@
 package catalogclient
 
 import (
-	"cmp"
+	"context"
+	"math"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
@@ -14,68 +15,185 @@ const (
 	followerTryCount = 2
 	// leaderFallbackDelay is how long reachable followers may fail before a read goes to the leader.
 	leaderFallbackDelay = 3 * time.Second
-	// The first follower's timeout is followerTimeoutFactor times the mean latency, within these bounds.
-	minimumFollowerTimeout = 40 * time.Millisecond
+	// A follower is abandoned after a silence of followerTimeoutFactor times the mean latency, within these bounds.
+	minimumFollowerTimeout = 60 * time.Millisecond
 	maximumFollowerTimeout = time.Second
 	followerTimeoutFactor  = 4
-	// diversionDuration is how long reads go to followers after the leader has refused one as overloaded.
+	// followerFailureLifetime is how long a follower that has failed gets no reads, while another has not failed.
+	followerFailureLifetime = 10 * time.Second
+	// diversionDuration is how long reads go to followers after the last sign that they are a load for the leader.
 	diversionDuration = time.Minute
 )
 
-// followerSelector chooses the follower for each read. It keeps one until it fails, so a client needs one connection
-// for its reads, and random choices spread the clients evenly.
+// followerSelector has the follower for all reads, so that they need one connection and share its read barriers. The
+// address is empty if there is no follower.
 type followerSelector struct {
-	scheduler sched.Scheduler
-	replicas  *addressList
+	endpoint
+	replicas *addressList
 
-	mutex sync.Mutex
-	// address is empty after a failure of failedAddress.
-	address, failedAddress string
-	// meanLatency includes the tries that timed out, so the timeout grows if every follower is slow.
-	// It is 0 before the first try.
+	// rank selects among the followers. It is random, unless the client is a proxy.
+	rank uint64
+	// failureTimes has the last failure of each follower. The address is selected again at reviewTime.
+	failureTimes map[string]time.Duration
+	reviewTime   time.Duration
+	// meanLatency is 0 before the first try.
 	meanLatency  time.Duration
 	diversionEnd time.Duration
 }
 
-// selectFollower returns the address and the timeout of a read's try number tryIndex.
-// The address is empty if there is no follower.
-func (f *followerSelector) selectFollower(leader string, tryIndex int) (address string, timeout time.Duration) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.address == "" || f.address == leader {
-		candidates := slices.DeleteFunc(slices.Clone(f.replicas.getAddresses()), func(other string) bool {
-			return other == leader || other == f.failedAddress
-		})
-		f.address, f.failedAddress = "", ""
-		if len(candidates) > 0 {
-			f.address = candidates[f.scheduler.Uint64()%uint64(len(candidates))]
-		}
+func newFollowerSelector(scheduler sched.Scheduler, replicas *addressList) *followerSelector {
+	now := scheduler.Now()
+	f := &followerSelector{
+		replicas: replicas, rank: scheduler.Uint64(), failureTimes: map[string]time.Duration{}, diversionEnd: now,
 	}
-	// The first read may wait for a handshake, among those of many other clients.
-	if tryIndex > 0 || f.meanLatency == 0 {
-		return f.address, maximumFollowerTimeout
+	f.endpoint = endpoint{
+		scheduler: scheduler, lastResponse: now, getThreshold: f.getTimeout, examineSilence: f.abandonSilentFollower,
 	}
-	return f.address, min(max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout), maximumFollowerTimeout)
+	return f
 }
 
-func (f *followerSelector) recordTry(address string, latency time.Duration, isAnswered bool) {
+func (f *followerSelector) setRank(rank uint64) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.meanLatency = cmp.Or(f.meanLatency, latency)
-	f.meanLatency = max(f.meanLatency+(latency-f.meanLatency)/8, 1)
-	if !isAnswered && address == f.address {
-		f.address, f.failedAddress = "", address
+	f.rank, f.reviewTime = rank, f.scheduler.Now()
+}
+
+// selectFollower reports whether there is a follower.
+func (f *followerSelector) selectFollower(leader string) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	now := f.scheduler.Now()
+	if f.address != "" && f.address != leader && now < f.reviewTime {
+		return true
+	}
+	followers := slices.DeleteFunc(slices.Clone(f.replicas.getAddresses()),
+		func(address string) bool { return address == leader })
+	selected := ""
+	if healthy := slices.DeleteFunc(slices.Clone(followers), f.hasFailedLately); len(healthy) > 0 {
+		selected = healthy[f.rank%uint64(len(healthy))]
+	} else if len(followers) > 0 {
+		selected = slices.MinFunc(followers, func(left, right string) int {
+			return int(f.failureTimes[left] - f.failureTimes[right])
+		})
+	}
+	f.moveTo(selected)
+	f.reviewTime = now + time.Second
+	return selected != ""
+}
+
+// selectHealthyFollower reports whether there is a follower that has not failed lately.
+func (f *followerSelector) selectHealthyFollower(leader string) bool {
+	hasFollower := f.selectFollower(leader)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return hasFollower && !f.hasFailedLately(f.address)
+}
+
+// hasFailedLately requires the mutex.
+func (f *followerSelector) hasFailedLately(address string) bool {
+	failureTime, hasFailed := f.failureTimes[address]
+	return hasFailed && f.scheduler.Now()-failureTime < followerFailureLifetime
+}
+
+func (f *followerSelector) getTimeout() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.meanLatency == 0 {
+		// The first read may wait for a handshake, among those of many other clients.
+		return maximumFollowerTimeout
+	}
+	return min(max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout), maximumFollowerTimeout)
+}
+
+// abandonSilentFollower also doubles the timeout, because every follower may be slow.
+func (f *followerSelector) abandonSilentFollower(address string, silence time.Duration) (delay time.Duration) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.meanLatency = max(f.meanLatency, 2*silence/followerTimeoutFactor)
+	f.markFailed(address)
+	cancelTries(&f.tries, func(other string) bool { return other == address })
+	return minimumFollowerTimeout
+}
+
+// markFailed requires the mutex.
+func (f *followerSelector) markFailed(address string) {
+	if f.failureTimes[address] = f.scheduler.Now(); address == f.address {
+		f.moveTo("")
+	}
+}
+
+// recordResult ends a try. isInterrupted means that its caller has given up.
+func (f *followerSelector) recordResult(ended *try, err error, isInterrupted bool) {
+	hasFailed := isReplicaFailure(err)
+	f.endTry(ended, !hasFailed)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	switch latency := f.scheduler.Now() - ended.start; {
+	case hasFailed && !isInterrupted:
+		f.markFailed(ended.address)
+	case !isAnswer(err) || ended.owner == &f.longPolls:
+	case f.meanLatency == 0:
+		f.meanLatency = max(latency, 1)
+	default:
+		f.meanLatency = max(f.meanLatency+(latency-f.meanLatency)/8, 1)
 	}
 }
 
 func (f *followerSelector) startDiversion() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.diversionEnd = f.scheduler.Now() + diversionDuration
+	f.diversionEnd = max(f.diversionEnd, f.scheduler.Now()+diversionDuration)
 }
 
 func (f *followerSelector) isDiverting() bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.scheduler.Now() < f.diversionEnd
+}
+
+// PreferFollowers sends every read to a follower, if there is one. Otherwise a read goes to the leader, which saves a
+// round trip between replicas, unless that has lately refused one as overloaded.
+func (c *Client) PreferFollowers() {
+	c.followers.mutex.Lock()
+	defer c.followers.mutex.Unlock()
+	c.followers.diversionEnd = math.MaxInt64
+}
+
+// tryRead sends a request of protocol.IsServedByFollowers, whose call began at start.
+func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
+	if c.followers.isDiverting() {
+		err := c.tryFollowers(ctx, send)
+		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
+		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)
+		mayFallBack := isOverdue || errcode.Classify(err) == errcode.Unreachable
+		if !isReplicaFailure(err) || !mayFallBack || ctx.Err() != nil {
+			return err
+		}
+	}
+	err := c.tryLeader(ctx, send)
+	if errcode.Classify(err) == errcode.Overloaded {
+		c.followers.startDiversion()
+	}
+	return err
+}
+
+func (c *Client) tryFollowers(ctx context.Context, send sendFunc) error {
+	var err error = errcode.Unreachable
+	for tryCount := 0; tryCount < followerTryCount && isReplicaFailure(err) && ctx.Err() == nil; tryCount++ {
+		if !c.followers.selectFollower(c.leader.getAddress()) {
+			break
+		}
+		tryContext, cancel := context.WithCancel(ctx)
+		try := c.followers.beginTry(cancel)
+		if try.address != "" {
+			err = send(tryContext, try.address)
+		}
+		if tryContext.Err() != nil && errcode.Classify(err) == errcode.Unreachable {
+			// The follower is silent, and the request still waited for a credit or a handshake.
+			err = errcode.NotLeader.Errorf("catalog replica at %s did not answer: %s", try.address, err.Error())
+		}
+		cancel()
+		c.followers.recordResult(try, err, ctx.Err() != nil)
+	}
+	return err
 }

@@ -31,6 +31,12 @@ func runWithGroup(t *testing.T, test func(*testing.T, *testGroup)) {
 	})
 }
 
+func (g *testGroup) newFollowerClient() *Client {
+	client := g.newClient(1)
+	client.PreferFollowers()
+	return client
+}
+
 func (g *testGroup) newClient(clientCount uint64) *Client {
 	client := New(sched.System, replicaFunc(func(ctx context.Context, address string, _ *rpc.Descriptor) error {
 		g.mutex.Lock()
@@ -55,7 +61,7 @@ func sendLookups(t *testing.T, client *Client, count int) time.Duration {
 	return time.Since(start)
 }
 
-func TestFewClientsReadFromTheLeaderUnlessItIsOverloaded(t *testing.T) {
+func TestClientsReadFromTheLeaderUnlessItIsOverloaded(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(1)
 		sendLookups(t, client, 10)
@@ -72,10 +78,10 @@ func TestFewClientsReadFromTheLeaderUnlessItIsOverloaded(t *testing.T) {
 	})
 }
 
-func TestManyClientsSpreadReadsOverTheFollowers(t *testing.T) {
+func TestClientsSpreadReadsOverTheFollowers(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		for range 4000 {
-			sendLookups(t, group.newClient(4000), 1)
+			sendLookups(t, group.newFollowerClient(), 1)
 		}
 		require.InDeltaMapValues(t, map[string]int{"b": 1000, "c": 1000, "d": 1000, "e": 1000}, group.callCounts, 250)
 	})
@@ -83,7 +89,7 @@ func TestManyClientsSpreadReadsOverTheFollowers(t *testing.T) {
 
 func TestPausedFollowerDelaysOneRead(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
-		client := group.newClient(largeClientCount)
+		client := group.newFollowerClient()
 		sendLookups(t, client, 1)
 		group.delays[client.followers.address] = time.Hour
 		require.Equal(t, minimumFollowerTimeout, sendLookups(t, client, 100))
@@ -93,7 +99,7 @@ func TestPausedFollowerDelaysOneRead(t *testing.T) {
 
 func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
-		client := group.newClient(largeClientCount)
+		client := group.newFollowerClient()
 		for _, address := range client.ListAddresses() {
 			group.delays[address] = 200 * time.Millisecond
 		}
@@ -103,7 +109,7 @@ func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
 
 func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
-		client := group.newClient(largeClientCount)
+		client := group.newFollowerClient()
 		for _, address := range client.ListAddresses()[1:] {
 			group.failures[address] = errcode.Unreachable
 		}
@@ -113,7 +119,7 @@ func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
 
 func TestReadsSpareTheLeaderWhileFollowersRefuseThem(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
-		client := group.newClient(largeClientCount)
+		client := group.newFollowerClient()
 		for _, address := range client.ListAddresses()[1:] {
 			group.failures[address] = errcode.NotLeader
 		}

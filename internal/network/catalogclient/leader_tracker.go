@@ -1,11 +1,9 @@
 package catalogclient
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,50 +22,52 @@ const (
 	probeDelayPerClient = 75 * time.Microsecond
 )
 
-// leaderTracker chooses the replica for each try.
-//
-// A paused leader keeps its connections open, and a short timeout for each try would duplicate requests whenever the
-// leader is merely busy. So tries wait, and are cancelled only once another replica names a different leader.
+// leaderTracker has the presumed leader, which may be a member that replicas lacks. Its tries are cancelled only once
+// another replica names a different leader.
 type leaderTracker struct {
-	scheduler sched.Scheduler
-	caller    rpc.Caller
-	replicas  *addressList
+	endpoint
+	caller   rpc.Caller
+	replicas *addressList
 	// probeDelay is a time.Duration that is added to silenceThreshold and to the interval between probes.
 	probeDelay atomic.Int64
-	// failureCount counts the tries that have reached no leader.
-	failureCount atomic.Uint64
+	// probedAddress belongs to the goroutine that watches the tries.
+	probedAddress string
 
-	mutex sync.Mutex
-	// address is the presumed leader. It may be a member that replicas lacks.
-	address string
 	// confirmedAddress has answered as the leader, and has failed no try since.
 	confirmedAddress string
 	// searchCursor is the last address that answered or that the round-robin search selected. Hints do not move it,
 	// because a stale hint would make every round skip the same replicas.
 	searchCursor string
-	// tries holds each *try in flight, oldest first.
-	tries        list.List
-	lastResponse time.Duration
-	watching     bool
 }
 
-type try struct {
-	address string
-	start   time.Duration
-	cancel  context.CancelFunc
-	element *list.Element
-}
-
-func (l *leaderTracker) getAddress() string {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.address
+func newLeaderTracker(scheduler sched.Scheduler, caller rpc.Caller, replicas *addressList) *leaderTracker {
+	address := replicas.getAddresses()[0]
+	l := &leaderTracker{caller: caller, replicas: replicas, searchCursor: address}
+	l.endpoint = endpoint{
+		scheduler: scheduler, address: address, lastResponse: scheduler.Now(), examineSilence: l.probeOtherReplica,
+		getThreshold: func() time.Duration { return silenceThreshold + time.Duration(l.probeDelay.Load()) },
+		isOnlyNode: func(address string) bool {
+			// A replica's own client has one address, and is redirected to others.
+			addresses := replicas.getAddresses()
+			return len(addresses) == 1 && addresses[0] == address
+		},
+	}
+	return l
 }
 
 func (l *leaderTracker) setConfirmedAddress(address string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.confirmedAddress = address
+}
+
+// adoptHint makes address the presumed leader, unless the present one is confirmed.
+func (l *leaderTracker) adoptHint(address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if address != "" && l.confirmedAddress != l.address {
+		l.moveTo(address)
+	}
 }
 
 // confirmLeader precedes a mutation, whose outcome a silent follower would make unknown. Unless address is confirmed,
@@ -79,7 +79,7 @@ func (l *leaderTracker) confirmLeader(ctx context.Context, address string) error
 	if isConfirmed {
 		return nil
 	}
-	switch _, err := protocol.GetSettings.Call(ctx, l.caller, address, &protocol.Empty{}); {
+	switch _, err := protocol.GetSettings.Call(rpc.WithoutOrigin(ctx), l.caller, address, &protocol.Empty{}); {
 	case isAnswer(err), errors.Is(err, errcode.Overloaded):
 		// A refusal counts, because further reads would add to the overload.
 		l.setConfirmedAddress(address)
@@ -91,41 +91,30 @@ func (l *leaderTracker) confirmLeader(ctx context.Context, address string) error
 	}
 }
 
-func (l *leaderTracker) beginTry(cancel context.CancelFunc) *try {
+// recordResult ends a try. isInterrupted means that its caller has given up.
+func (l *leaderTracker) recordResult(ended *try, err error, isInterrupted bool) {
+	code := errcode.Classify(err)
+	hasFailed := slices.Contains([]errcode.Code{
+		errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.NoResponse, errcode.Unavailable,
+	}, code)
+	l.endTry(ended, !hasFailed)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	started := &try{address: l.address, start: l.scheduler.Now(), cancel: cancel}
-	started.element = l.tries.PushBack(started)
-	// A replica's own client has one address, and is redirected to others.
-	if addresses := l.replicas.getAddresses(); !l.watching && (len(addresses) > 1 || addresses[0] != l.address) {
-		l.watching = true
-		l.scheduler.Go(l.watchTries)
-	}
-	return started
-}
-
-func (l *leaderTracker) endTry(ended *try, err error) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.tries.Remove(ended.element)
-	if rpc.IsUnanswered(err) || errors.Is(err, errcode.NotLeader) || errors.Is(err, errcode.NoQuorum) {
-		l.failureCount.Add(1)
-		if ended.address == l.confirmedAddress {
-			l.confirmedAddress = ""
-		}
-	}
-	if ended.address != l.address {
+	if isInterrupted && rpc.IsUnanswered(err) && l.scheduler.Now()-max(ended.start, l.lastResponse) < silenceThreshold {
 		return
 	}
-	switch errcode.Classify(err) {
-	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.NoResponse, errcode.Unavailable:
-		l.address = errcode.Convert(err).LeaderAddress
-		if l.address == "" {
-			l.searchCursor = l.getNextAddressExcept(l.searchCursor, ended.address)
-			l.address = l.searchCursor
-		}
+	if (hasFailed || rpc.IsUnanswered(err)) && ended.address == l.confirmedAddress {
+		l.confirmedAddress = ""
+	}
+	switch {
+	case ended.address != l.address:
+	case !hasFailed:
+		l.searchCursor = l.address
+	case errcode.Convert(err).LeaderAddress != "":
+		l.moveTo(errcode.Convert(err).LeaderAddress)
 	default:
-		l.searchCursor, l.lastResponse = l.address, l.scheduler.Now()
+		l.searchCursor = l.getNextAddressExcept(l.searchCursor, ended.address)
+		l.moveTo(l.searchCursor)
 	}
 }
 
@@ -142,41 +131,13 @@ func (l *leaderTracker) getNextAddress(address string) string {
 	return addresses[(slices.Index(addresses, address)+1)%len(addresses)]
 }
 
-// watchTries runs while tries are in flight.
-func (l *leaderTracker) watchTries() {
-	var probed string
-	for delay := silenceThreshold; ; {
-		l.scheduler.Wait(context.Background(), nil, delay)
-		silentAddress, silence, ok := l.measureSilence()
-		if !ok {
-			return
-		}
-		probeDelay := time.Duration(l.probeDelay.Load())
-		if delay = silenceThreshold + probeDelay - silence; delay > 0 {
-			continue
-		}
-		probed = l.getNextAddressExcept(probed, silentAddress)
-		if leader := l.askForLeader(probed); leader != "" && leader != silentAddress {
-			l.switchLeader(leader)
-		}
-		delay = max(silence/8, minimumProbeInterval) + probeDelay
+// probeOtherReplica asks one replica after the other who leads.
+func (l *leaderTracker) probeOtherReplica(silentAddress string, silence time.Duration) (delay time.Duration) {
+	l.probedAddress = l.getNextAddressExcept(l.probedAddress, silentAddress)
+	if leader := l.askForLeader(l.probedAddress); leader != "" && leader != silentAddress {
+		l.switchLeader(leader)
 	}
-}
-
-// measureSilence returns how long the replica of the oldest try has answered nothing. Without tries it ends the watch.
-func (l *leaderTracker) measureSilence() (address string, silence time.Duration, ok bool) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.watching = l.tries.Len() > 0
-	if !l.watching {
-		return "", 0, false
-	}
-	oldest := l.tries.Front().Value.(*try)
-	since := oldest.start
-	if oldest.address == l.address {
-		since = max(since, l.lastResponse)
-	}
-	return oldest.address, l.scheduler.Now() - since, true
+	return max(silence/8, minimumProbeInterval) + time.Duration(l.probeDelay.Load())
 }
 
 // askForLeader sends a cheap request that only the leader executes.
@@ -189,13 +150,9 @@ func (l *leaderTracker) askForLeader(address string) string {
 	return address
 }
 
-func (l *leaderTracker) switchLeader(address string) {
+func (l *leaderTracker) switchLeader(leader string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.address = address
-	for element := l.tries.Front(); element != nil; element = element.Next() {
-		if pending := element.Value.(*try); pending.address != address {
-			pending.cancel()
-		}
-	}
+	l.moveTo(leader)
+	cancelTries(&l.tries, func(address string) bool { return address != leader })
 }

@@ -2,6 +2,7 @@ package config
 
 import (
 	"fmt"
+	"path/filepath"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
@@ -10,13 +11,16 @@ import (
 type Proxy struct {
 	// Rack lets a block server report through proxies that do not fail together with it.
 	Rack string `toml:"rack,omitempty"`
+	// ConfigDirectory is that of the configuration file. The proxy saves the catalog's addresses there, if it can.
+	ConfigDirectory string `toml:"-"`
 	Node
 }
 
 // LoadProxy reads a proxy's configuration.
 func LoadProxy(path string) (Proxy, error) {
 	var proxy Proxy
-	_, err := proxy.load(path, &proxy)
+	configPath, err := proxy.load(path, &proxy)
+	proxy.ConfigDirectory = filepath.Dir(configPath)
 	return proxy, err
 }
 

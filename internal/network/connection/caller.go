@@ -88,14 +88,14 @@ func (c *Caller) reportSilentNodes(ctx context.Context, catalog *catalogclient.C
 func (c *Caller) reportSilentNode(ctx context.Context, catalog *catalogclient.Client) {
 	address, startTime := c.silences.takeSilentAddress()
 	switch {
-	case address == "" || catalog.HasManyPeers() && c.GetHandshakeDelay() > 0:
+	case address == "":
 	case !c.answersPing(ctx, address):
 		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 		defer cancel()
 		// A lasting fault is reported again.
 		_, _ = catalogclient.Call(ctx, catalog, protocol.ReportUnreachable,
 			&protocol.ReportUnreachableRequest{Address: address, Duration: int64(sched.System.Now() - startTime)})
-	case catalog.HasManyPeers():
+	default:
 		// After a restart, each client would reconnect to every server. The next call records a lasting fault again.
 		c.silences.startTimes.Clear()
 	}

@@ -19,7 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
-func TestOneOfManyClientsPingsOnlyOneOfTheRestartedNodes(t *testing.T) {
+func TestClientPingsOnlyOneOfTheRestartedNodes(t *testing.T) {
 	caller := &Caller{Client: transport.NewClient(transport.ClientOptions{Identity: rpc.Peer{Role: rpc.RoleUser}})}
 	defer caller.Close()
 	var pingCount atomic.Int64
@@ -40,7 +40,6 @@ func TestOneOfManyClientsPingsOnlyOneOfTheRestartedNodes(t *testing.T) {
 		caller.silences.recordCall(listener.Addr().String()).Add(-int64(minSilence))
 	}
 	catalog := catalogclient.New(sched.System, caller, addresses, time.Minute)
-	catalog.ObserveClientCount(2000)
 	for range addresses {
 		caller.reportSilentNode(t.Context(), catalog)
 	}

@@ -3,8 +3,10 @@ package connection
 
 import (
 	"context"
+	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -18,10 +20,11 @@ type Connection struct {
 	Catalog *catalogclient.Client
 	timeout time.Duration
 	cancel  context.CancelFunc
+	saver   sync.WaitGroup
 }
 
-// Open prepares a connection that follows the catalog's membership in the background. The timeout bounds each catalog
-// request with its retries.
+// Open prepares a connection that follows the catalog's membership and its proxies in the background. The timeout
+// bounds each catalog request with its retries.
 func Open(configuration config.Client, timeout time.Duration) (*Connection, error) {
 	clientTLS, err := configuration.ClientTLS()
 	if err != nil {
@@ -33,14 +36,22 @@ func Open(configuration config.Client, timeout time.Duration) (*Connection, erro
 		ClusterID: configuration.ClusterID,
 	})}
 	catalog := catalogclient.New(sched.System, caller, configuration.Catalogs, timeout)
+	file := getProxyFile(configuration.ClusterID)
+	// A proxy forwards no request of a command that uses the authority's own credentials.
+	if configuration.Peer().Role != rpc.RoleServer {
+		catalog.UseProxies(file.loadProxies())
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	go catalog.FollowMembership(ctx, time.Minute)
 	go caller.reportSilentNodes(ctx, catalog)
-	return &Connection{Config: configuration, Caller: caller, Catalog: catalog, timeout: timeout, cancel: cancel}, nil
+	c := &Connection{Config: configuration, Caller: caller, Catalog: catalog, timeout: timeout, cancel: cancel}
+	c.saver.Go(func() { file.saveChanges(ctx, catalog) })
+	return c, nil
 }
 
 // Close closes the sockets.
 func (c *Connection) Close() {
 	c.cancel()
 	c.Caller.Close()
+	c.saver.Wait()
 }

@@ -47,7 +47,6 @@ type Client struct {
 	cancel   context.CancelFunc
 	// hasSucceeded is set by the first call that succeeds.
 	hasSucceeded atomic.Bool
-	handshakes   handshakeMeter
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection
@@ -92,11 +91,13 @@ func (c *Client) Call(
 	return message, err
 }
 
-// CountConnections returns the number of addresses that were called recently.
-func (c *Client) CountConnections() int {
+// CloseIdleConnection closes the connection to address, unless a call uses it.
+func (c *Client) CloseIdleConnection(address string) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return len(c.connections)
+	if pooled := c.connections[address]; pooled != nil && pooled.userCount == 0 {
+		c.removeConnection(pooled)
+	}
 }
 
 // IsConnected reports whether a call to address would use an existing connection.

@@ -25,6 +25,9 @@ type connection struct {
 	ready     chan struct{}
 	stream    *stream
 	dialError error
+	isProxy   bool
+	// flushInterval is the time.Duration of Client.SetFlushInterval.
+	flushInterval atomic.Int64
 	// socket is set before the handshake.
 	socket atomic.Pointer[rawSocket]
 	// clock is shared with the failed connections that this one replaces.
@@ -64,11 +67,12 @@ func (c *connection) dial(owner *Client, mayPipeline bool) error {
 	c.stream.socket.clock, c.stream.socket.traffic = c.clock, &ClientTraffic
 	c.socket.Store(c.stream.socket)
 	context.AfterFunc(c.lifetime, c.stream.close)
-	roundTrip, startTime := c.stream.socket.measureRoundTrip(), time.Now()
-	if err = c.stream.sendHello(ctx, owner.options, mayPipeline); err == nil {
-		owner.handshakes.recordHandshake(c.address, roundTrip, time.Since(startTime))
+	c.stream.pacer.getInterval = func() time.Duration { return time.Duration(c.flushInterval.Load()) }
+	if err := c.stream.sendHello(ctx, owner.options, mayPipeline); err != nil {
+		return err
 	}
-	return err
+	c.isProxy = c.stream.isProxy()
+	return nil
 }
 
 func (c *connection) call(
@@ -83,6 +87,9 @@ func (c *connection) call(
 	}
 	if c.dialError != nil {
 		return rpc.Message{}, c.dialError
+	}
+	if c.isProxy && rpc.ExcludesProxies(ctx) {
+		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s, which is a proxy", method.Name, c.address)
 	}
 	header := frameHeader{kind: kindOneWay, method: method.ID, timeout: maximumTimeout}
 	if deadline, ok := ctx.Deadline(); ok {

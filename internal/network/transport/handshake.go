@@ -101,6 +101,9 @@ func (s *stream) acceptHello(ctx context.Context, server *Server) (context.Conte
 	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	defer context.AfterFunc(handshakeContext, s.close)()
+	if err := s.acceptTLS(server.handshakes); err != nil {
+		return nil, err
+	}
 	header, err := readFrameHeader(s.reader)
 	if err != nil {
 		return nil, err
@@ -117,6 +120,10 @@ func (s *stream) acceptHello(ctx context.Context, server *Server) (context.Conte
 		return nil, errcode.Corrupt.Errorf("decode hello: %w", err)
 	}
 	peer, err := s.identifyPeer(&hello, server.options.ClusterID)
+	if peer.IsProxy() {
+		s.pacer.getInterval = server.options.GetProxyFlushInterval
+	}
+	ctx = rpc.WithConnectionID(ctx, server.connectionCount.Add(1))
 	host, _, _ := net.SplitHostPort(s.socket.RemoteAddr().String())
 	ctx = feature.WithCaller(rpc.WithPeer(ctx, peer),
 		feature.Caller{Program: feature.DecodeProgram(hello.Release, hello.SupportedLevel), Host: host})
@@ -147,6 +154,19 @@ func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer
 	}
 	role, err := rpc.ParseRole(hello.Role)
 	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId, Kind: rpc.NodeKind(hello.Kind)}, err
+}
+
+// isProxy reports whether the certificate of a server that has completed the handshake is a proxy's.
+func (s *stream) isProxy() bool {
+	if s.secure == nil {
+		return false
+	}
+	certificates := s.secure.ConnectionState().PeerCertificates
+	if len(certificates) == 0 {
+		return false
+	}
+	peer, _ := auth.DecodePeer(certificates[0]) // The CA has signed it.
+	return peer.IsProxy()
 }
 
 // checkCallerLevel refuses a caller that is obsolete, or does not support the node's feature level.

@@ -23,6 +23,8 @@ type recordBatcher struct {
 	moreExpected bool
 	// flushesBeforeRead is set while a batch spans a handshake, whose peer waits for what was written.
 	flushesBeforeRead bool
+	// handshakeSlots is set while a server's handshake holds one of them.
+	handshakeSlots handshakeSlots
 
 	// writeMutex is needed because crypto/tls also writes alerts and key updates from the reading goroutine.
 	writeMutex sync.Mutex
@@ -57,6 +59,10 @@ func (r *recordBatcher) Read(destination []byte) (int, error) {
 }
 
 func (r *recordBatcher) readSocket(destination []byte) (int, error) {
+	if slots := r.handshakeSlots; slots != nil {
+		<-slots
+		defer func() { slots <- struct{}{} }()
+	}
 	count, err := r.rawSocket.Read(destination)
 	r.moreExpected = count == len(destination)
 	return count, err

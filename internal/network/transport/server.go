@@ -7,8 +7,8 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -31,11 +31,7 @@ const (
 	// admissionTimeout is how long a request waits for memory before it is refused.
 	admissionTimeout = time.Second
 	// transferTimeout bounds a stall within a frame, so that a client cannot hold memory without progress.
-	transferTimeout = 30 * time.Second
-	// acceptsPerCore bounds the handshakes per second. Thousands at once would starve the open connections, and so
-	// depose a catalog leader. The others wait in the kernel's backlog.
-	acceptsPerCore   = 250
-	acceptBurst      = 64
+	transferTimeout  = 30 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
@@ -52,6 +48,8 @@ type ServerOptions struct {
 	QueuedBytes int64
 	// AddArrivingRequests, if set, receives 1 when a client's large request begins to arrive, and -1 when it has ended.
 	AddArrivingRequests func(ctx context.Context, difference int64)
+	// GetProxyFlushInterval, if set, returns the mean time between two writes to the connection of a proxy.
+	GetProxyFlushInterval func() time.Duration
 }
 
 // Server executes the requests of many connections.
@@ -68,6 +66,9 @@ type Server struct {
 	clients    sync.Map
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
+	handshakes handshakeSlots
+	// connectionCount includes the closed connections.
+	connectionCount atomic.Uint64
 }
 
 // computeConnectionLimit leaves descriptors to the node's files.
@@ -87,6 +88,7 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		responseMemory:    semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
 		slowRequestMemory: semaphore.NewWeighted(requestMemoryLimit / 2),
 		slowPayloadMemory: semaphore.NewWeighted((requestMemoryLimit + options.QueuedBytes) / 2),
+		handshakes:        newHandshakeSlots(),
 		refusalLog:        rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -98,9 +100,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.goroutines.Go(func() { s.evictStalledClients(ctx) })
-	limiter := rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptBurst)
 	for {
-		time.Sleep(limiter.Reserve().Delay())
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -33,6 +34,7 @@ type stream struct {
 	secure   *tls.Conn
 	records  *recordBatcher
 	watchdog writeWatchdog
+	pacer    flushPacer
 
 	// writePermit is full while a goroutine writes. It is emptied only with mutex held and nothing queued.
 	writePermit chan struct{}
@@ -97,15 +99,20 @@ func (s *stream) queueIfBusy(frame []byte) bool {
 	return true
 }
 
-// finishWrite releases the write permit, or passes it to a goroutine that writes the queued frames.
+// finishWrite releases the write permit, or passes it to a goroutine that writes the queued frames when they are due.
 func (s *stream) finishWrite() {
-	if frames := s.takeQueuedOrRelease(); frames != nil {
-		go func() {
-			for ; frames != nil; frames = s.takeQueuedOrRelease() {
-				// A failure closes the connection, which the reader reports to the senders.
-				_ = s.watchdog.superviseWrite(context.Background(), func() error { return s.writeParts(frames) })
-			}
-		}()
+	if delay := s.pacer.recordWrite(); delay > 0 {
+		time.AfterFunc(delay, func() { s.writeQueuedFrames(s.takeQueuedOrRelease()) })
+	} else if frames := s.takeQueuedOrRelease(); frames != nil {
+		go s.writeQueuedFrames(frames)
+	}
+}
+
+func (s *stream) writeQueuedFrames(frames []byte) {
+	for ; frames != nil; frames = s.takeQueuedOrRelease() {
+		// A failure closes the connection, which the reader reports to the senders.
+		_ = s.watchdog.superviseWrite(context.Background(), func() error { return s.writeParts(frames) })
+		time.Sleep(s.pacer.recordWrite())
 	}
 }
 

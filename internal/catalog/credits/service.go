@@ -1,0 +1,189 @@
+// Package credits bounds the load that reaches one catalog replica, whatever its clients offer. It sets the windows of
+// the proxies, and limits the clients that have none.
+package credits
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// flushIntervalPerStream bounds the writes of all proxies together, and the replica's own to them, to 20,000 a second.
+	flushIntervalPerStream = 50 * time.Microsecond
+	// A proxy shares a lane until it has sent nothing in it for streamIdleTimeout.
+	streamIdleTimeout = 2 * time.Second
+	// maxPollTime bounds AwaitCredits.
+	maxPollTime = time.Second
+	// A window is sent again once it has changed by more than its share divided by changeDivisor.
+	changeDivisor = 4
+)
+
+// Service is safe for concurrent use.
+type Service struct {
+	scheduler sched.Scheduler
+	// flushInterval is a time.Duration.
+	flushInterval atomic.Int64
+
+	mutex sync.Mutex
+	// streams has the proxies by name.
+	streams map[string]*stream
+	lanes   [protocol.LaneCount]lane
+	// updateTime is when the shares were last computed.
+	updateTime time.Duration
+}
+
+// stream is the state of one proxy. Service.mutex guards it.
+type stream struct {
+	// idleTimes has when the proxy ceases to share each lane.
+	idleTimes [protocol.LaneCount]time.Duration
+	// suspendedCosts has the requests that wait for something other than the replica. They enlarge the windows.
+	suspendedCosts [protocol.LaneCount]int64
+	suspended      sched.Signal
+}
+
+// NewService returns the service of one catalog replica.
+func NewService(scheduler sched.Scheduler) *Service {
+	s := &Service{scheduler: scheduler, streams: map[string]*stream{}, lanes: newLanes(), updateTime: scheduler.Now()}
+	s.computeShares(scheduler.Now())
+	return s
+}
+
+// RegisterHandlers adds protocol.AwaitCredits, and measures the forwarded requests to the handlers that mux has.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	mux.Wrap(s.wrapHandler)
+	rpc.Handle(mux, protocol.AwaitCredits, s.awaitCredits)
+}
+
+// GetFlushInterval returns the mean time between two writes to each proxy's connection.
+func (s *Service) GetFlushInterval() time.Duration { return time.Duration(s.flushInterval.Load()) }
+
+func (s *Service) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+	if !method.IsForwardable {
+		return next
+	}
+	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+		proxy, isForwarded := rpc.GetProxy(ctx)
+		laneIndex, cost := protocol.ComputeCredits(method, body)
+		if !isForwarded || cost == 0 {
+			return next(ctx, body, payload)
+		}
+		request := &request{service: s, proxyName: proxy.Name, lane: laneIndex, cost: cost}
+		defer request.finish()
+		return next(flow.WithSuspendObserver(ctx, request.suspend), body, payload)
+	}
+}
+
+// request is a forwarded request in progress. Service.mutex guards its flags.
+type request struct {
+	service                 *Service
+	proxyName               string
+	lane                    protocol.Lane
+	cost                    int64
+	isSuspended, isFinished bool
+}
+
+func (r *request) suspend() {
+	s := r.service
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !r.isSuspended && !r.isFinished {
+		r.isSuspended = true
+		source := s.getStream(r.proxyName)
+		source.suspendedCosts[r.lane] += r.cost
+		source.suspended.Notify()
+	}
+}
+
+func (r *request) finish() {
+	s, now := r.service, r.service.scheduler.Now()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	r.isFinished = true
+	source := s.getStream(r.proxyName)
+	source.idleTimes[r.lane] = now + streamIdleTimeout
+	if r.isSuspended {
+		source.suspendedCosts[r.lane] -= r.cost
+	}
+	s.lanes[r.lane].finishedCost += r.cost
+	s.updateShares(now)
+}
+
+// getStream requires the mutex. Only the CA issues names, so the map stays small.
+func (s *Service) getStream(proxyName string) *stream {
+	found := s.streams[proxyName]
+	if found == nil {
+		found = &stream{suspended: sched.NewSignal()}
+		for index := range found.idleTimes {
+			found.idleTimes[index] = s.updateTime
+		}
+		s.streams[proxyName] = found
+	}
+	return found
+}
+
+// updateShares requires the mutex.
+func (s *Service) updateShares(now time.Duration) {
+	if elapsed := now - s.updateTime; elapsed >= measurementPeriod {
+		for index := range s.lanes {
+			s.lanes[index].endPeriod(elapsed)
+		}
+		s.updateTime = now
+		s.computeShares(now)
+	}
+}
+
+func (s *Service) computeShares(now time.Duration) {
+	var streamCounts [protocol.LaneCount]int64
+	var activeCount int64
+	for _, source := range s.streams {
+		isActive := false
+		for index, idleTime := range source.idleTimes {
+			if now < idleTime {
+				streamCounts[index]++
+				isActive = true
+			}
+		}
+		if isActive {
+			activeCount++
+		}
+	}
+	for index := range s.lanes {
+		s.lanes[index].computeShare(streamCounts[index])
+	}
+	s.flushInterval.Store(activeCount * int64(flushIntervalPerStream))
+}
+
+func (s *Service) awaitCredits(ctx context.Context, known *protocol.CreditWindows) (*protocol.CreditWindows, error) {
+	deadline := s.scheduler.Now() + maxPollTime
+	for {
+		windows, hasChanged, suspended := s.computeWindows(rpc.GetPeer(ctx).Name, known)
+		if hasChanged || s.scheduler.Now() >= deadline || ctx.Err() != nil {
+			return windows, nil
+		}
+		s.scheduler.Wait(ctx, suspended, measurementPeriod)
+	}
+}
+
+func (s *Service) computeWindows(
+	proxyName string, known *protocol.CreditWindows,
+) (windows *protocol.CreditWindows, hasChanged bool, suspended sched.Signal) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateShares(s.scheduler.Now())
+	source := s.getStream(proxyName)
+	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load()}
+	hasChanged = len(known.Sizes) < len(s.lanes) || windows.FlushInterval != known.FlushInterval
+	for index, lane := range s.lanes {
+		size := lane.share + source.suspendedCosts[index]
+		windows.Sizes = append(windows.Sizes, size)
+		hasChanged = hasChanged || max(size-known.Sizes[index], known.Sizes[index]-size) > lane.share/changeDivisor
+	}
+	return windows, hasChanged, source.suspended
+}
