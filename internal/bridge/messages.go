@@ -59,6 +59,11 @@ type request struct {
 	Blocking bool              `json:"blocking"`
 	Locks    []handle          `json:"locks"`
 
+	After   cowstore.Cursor `json:"after"`
+	Until   cowstore.Cursor `json:"until"`
+	SinceUs *int64          `json:"since_us"`
+	Follow  bool            `json:"follow"`
+
 	socket net.Conn
 	// buffer is the channel's shared memory. The parent does not touch it until it has the response.
 	buffer []byte

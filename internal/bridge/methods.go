@@ -52,6 +52,10 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 		return collectEntries(s.client.ReadDirWithDeleted(ctx, call.Path), encodeFileInfo)
 	case "list_history":
 		return collectEntries(s.client.History(ctx, call.Path), encodeFileInfo)
+	case "read_changes":
+		return s.readChanges(ctx, call)
+	case "get_cursor":
+		return s.client.GetCursor(ctx, call.Path)
 	case "lock":
 		return nil, s.acquireLock(ctx, call)
 	case "list_locks":

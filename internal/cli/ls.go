@@ -58,29 +58,38 @@ func listFiles(
 	return client.ReadDir(ctx, root.Path)
 }
 
-// printFiles prints a table or a JSON array, one page at a time. An error leaves the array unterminated, so that a
-// partial listing does not parse.
 func (a *application) printFiles(column timeColumn, files iter.Seq2[cowstore.FileInfo, error]) error {
-	page, isFirst := []cowstore.FileInfo{}, true
-	for info, err := range files {
+	return printItems(a, files, func(page []cowstore.FileInfo, hasHeader bool) [][]string {
+		return formatFiles(column, page, hasHeader)
+	})
+}
+
+// pageFormatter returns the rows of a table.
+type pageFormatter[Item any] func(page []Item, hasHeader bool) [][]string
+
+// printItems prints a table or a JSON array, one page at a time. An error leaves the array unterminated, so that a
+// partial listing does not parse.
+func printItems[Item any](a *application, items iter.Seq2[Item, error], format pageFormatter[Item]) error {
+	page, isFirst := []Item{}, true
+	for item, err := range items {
 		if err != nil {
 			return err
 		}
 		if len(page) == listingPageLength {
-			if err := a.printPage(column, page, isFirst, false); err != nil {
+			if err := printPage(a, format, page, isFirst, false); err != nil {
 				return err
 			}
 			page, isFirst = page[:0], false
 		}
-		page = append(page, info)
+		page = append(page, item)
 	}
-	return a.printPage(column, page, isFirst, true)
+	return printPage(a, format, page, isFirst, true)
 }
 
 // printPage prints a part of a listing. page is empty only if the listing is.
-func (a *application) printPage(column timeColumn, page []cowstore.FileInfo, isFirst, isLast bool) error {
+func printPage[Item any](a *application, format pageFormatter[Item], page []Item, isFirst, isLast bool) error {
 	if !a.jsonOutput {
-		return a.printTable(nil, formatFiles(column, page, isFirst && len(page) > 0))
+		return a.printTable(nil, format(page, isFirst && len(page) > 0))
 	}
 	encoded, err := json.MarshalIndent(page, "", "  ")
 	if err != nil {

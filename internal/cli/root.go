@@ -77,6 +77,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newMoveCommand(app),
 		newRemoveCommand(app),
 		newHistoryCommand(app),
+		newLogCommand(app),
 		newRestoreCommand(app),
 		newDiffCommand(app),
 		newUsageCommand(app),

@@ -53,7 +53,7 @@ func followsLastSymlink(command *cobra.Command, argument string) bool {
 		// A version belongs to the history of the name, which may have been a file before it became a link.
 		return !command.Flags().Changed("recursive") && !command.Flags().Changed("version") ||
 			strings.HasSuffix(argument, "/")
-	case "ls", "stat", "du":
+	case "ls", "stat", "du", "log":
 		return strings.HasSuffix(argument, "/")
 	}
 	return false

@@ -1,5 +1,6 @@
 """The client of cowstore, a distributed store for large files with copy-on-write versions. Start with Client."""
 
+from ._changes import Change
 from ._client import Client
 from ._errors import (
     AbortedError,
@@ -40,6 +41,7 @@ __all__ = [
     "BinaryReader",
     "BinaryWriter",
     "BridgeError",
+    "Change",
     "Client",
     "ConflictError",
     "CorruptError",

@@ -2,12 +2,14 @@
 
 import base64
 import contextlib
+import datetime
 import io
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from typing import Any, Literal, overload
 
 from ._bridge import Handle, Launcher
+from ._changes import Change, encode_start, iterate_changes
 from ._commit import PendingCommit, build_unknown_error
 from ._errors import BridgeError, NotDirectoryError, NotFoundError
 from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextReader, TextWriteMode, TextWriter, parse_mode
@@ -176,6 +178,25 @@ class Client(Operations[FileInfo]):
     def list_history(self, path: StrPath) -> list[FileInfo]:
         """Return the current and retained versions of a file, newest first. The file may have been deleted."""
         return [FileInfo(**entry) for entry in self._call_method("list_history", path=path)]
+
+    def iterate_changes(
+        self,
+        path: StrPath,
+        *,
+        after: str | None = None,
+        since: datetime.datetime | datetime.timedelta | None = None,
+        follow: bool = False,
+    ) -> Iterator[Change]:
+        """Iterate over the readable changes at and below `path`, each once and in commit order.
+
+        Start `after` a cursor, `since` a time or a duration before now, or else at the oldest retained change. With
+        `follow`, wait for new changes. A start whose later changes have left the log is a ConflictError.
+        """
+        return iterate_changes(self._launcher, path, encode_start(after, since), follow)
+
+    def get_cursor(self, path: StrPath) -> str:
+        """Return the end of the change log. Listing `path` and then iterating after this cursor misses no change."""
+        return str(self._call_method("get_cursor", path=path))
 
     def lock(
         self, path: StrPath, *, shared: bool = False, blocking: bool = True, offset: int = 0, length: int = 0

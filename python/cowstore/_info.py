@@ -8,7 +8,8 @@ from typing import Literal, Union
 StrPath = Union[str, "os.PathLike[str]"]
 
 
-def _convert_time(time_ns: int) -> datetime.datetime:
+def convert_time(time_ns: int) -> datetime.datetime:
+    """Return Unix nanoseconds as a datetime in UTC."""
     return datetime.datetime.fromtimestamp(time_ns / 1e9, datetime.timezone.utc)
 
 
@@ -33,14 +34,14 @@ class FileInfo:
     @property
     def modified_time(self) -> datetime.datetime:
         """modified_time_ns as a datetime in UTC."""
-        return _convert_time(self.modified_time_ns)
+        return convert_time(self.modified_time_ns)
 
     @property
     def changed_time(self) -> datetime.datetime:
         """When the content, the attributes, the name or a directory's entries last changed. No client can set it."""
-        return _convert_time(self.changed_time_ns)
+        return convert_time(self.changed_time_ns)
 
     @property
     def commit_time(self) -> datetime.datetime:
         """When this version was committed. No client can set it."""
-        return _convert_time(self.commit_time_ns)
+        return convert_time(self.commit_time_ns)

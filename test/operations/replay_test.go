@@ -21,6 +21,7 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -37,6 +38,7 @@ const (
 	beginCycleID   = 64
 	abandonCycleID = 72
 	trimAuditLogID = 154
+	indexChangesID = 200
 	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
 	recordVerificationID = 71
 )
@@ -159,7 +161,7 @@ func (f *fixture) recordEntries() []recordedEntry {
 			recording.entries = append(recording.entries, recordedEntry{Index: entry.GetIndex(), Command: entry.Data})
 		}
 	}
-	return appendAuditTrim(f.t, insertAbandonment(f.t, recording.entries))
+	return appendChangeIndex(f.t, appendAuditTrim(f.t, insertAbandonment(f.t, recording.entries)))
 }
 
 func (f *fixture) runEveryCommand() {
@@ -230,6 +232,14 @@ func appendAuditTrim(t *testing.T, entries []recordedEntry) []recordedEntry {
 		trimmed.Sequences = append(trimmed.Sequences, sequence)
 	}
 	return appendCommand(t, entries, trimAuditLogID, trimmed)
+}
+
+// appendChangeIndex adds the command that a leader proposes only after hundreds of changes.
+func appendChangeIndex(t *testing.T, entries []recordedEntry) []recordedEntry {
+	return appendCommand(t, entries, indexChangesID, &catalogpb.IndexChanges{
+		EndPosition: 1,
+		Rows:        []*catalogpb.ChangeIndexRow{{Keys: []uint32{0}, PostingEnds: []uint32{1}, Postings: []byte{1}}},
+	})
 }
 
 func appendCommand(t *testing.T, entries []recordedEntry, id byte, request proto.Message) []recordedEntry {

@@ -34,6 +34,8 @@ var (
 		32, "FinishDirectoryClone")
 
 	relinkCommand = state.NewCommand[catalogpb.RelinkEntries, protocol.Empty](33, "RelinkEntries")
+
+	indexChangesCommand = state.NewCommand[catalogpb.IndexChanges, protocol.Empty](200, "IndexChanges")
 )
 
 // RegisterCommands adds the catalog's commands to machine.
@@ -56,6 +58,7 @@ func RegisterCommands(machine *state.Machine) {
 	extendCloneCommand.Register(machine, applyExtendDirectoryClone)
 	finishCloneCommand.Register(machine, applyFinishDirectoryClone)
 	relinkCommand.Register(machine, applyRelinkEntries)
+	indexChangesCommand.Register(machine, applyIndexChanges)
 }
 
 // Initialize creates the root directory and the settings, at the newest level. Equal settings give equal states.

@@ -153,17 +153,3 @@ func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string) {
 	}
 	versions.Put(w.tx, key, row)
 }
-
-// findPastEntry returns the entry that key had at revision, or nil. The revision must be within the change log.
-func findPastEntry(reader state.Reader, key state.Key, revision uint64) *protocol.FileInfo {
-	if file := entries.Get(reader, key); file != nil && file.StartRevision <= revision {
-		return file
-	}
-	for _, file := range pastEntries.Scan(reader, newPastEntryKey(key, revision+1), key.AppendText("\x01")) {
-		if file.StartRevision <= revision {
-			return file
-		}
-		break
-	}
-	return nil
-}

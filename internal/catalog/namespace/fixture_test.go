@@ -144,6 +144,7 @@ func (f *fixture) requireEmptyNamespace() {
 	require.Zero(f.t, countRows(f, pastEntries))
 	require.Zero(f.t, countRows(f, pastLocations))
 	require.Zero(f.t, countRows(f, changeRecords))
+	require.Zero(f.t, countRows(f, changeIndex))
 }
 
 // client is a user with one lease.

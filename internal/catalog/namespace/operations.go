@@ -84,6 +84,9 @@ func (e *editor) logRename(source, target *resolvedPath) {
 	change := target.newChange(protocol.Change_RENAMED)
 	change.OldPath, change.OldParent = source.String(), source.getParentInode()
 	change.IsRecursive = change.Type == directoryType
+	if source.file.Inode != change.Inode {
+		change.OldInode, change.OldVersion = source.file.Inode, source.file.Version
+	}
 	e.appendChange(change)
 }
 

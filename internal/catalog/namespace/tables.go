@@ -39,6 +39,7 @@ var (
 	// changeTasks is a view of changeRecords that is cheaper to decode.
 	changeTasks    = state.NewTable[catalogpb.ChangeRecordTasks](202)
 	changeLogStart = state.NewTable[catalogpb.ChangeLogStart](203) // none
+	changeIndex    = state.NewTable[catalogpb.ChangeIndexRow](205) // bucket, last position of the range
 )
 
 // The queues. Each comment gives the key.
@@ -66,5 +67,6 @@ var (
 
 	quotaCount = state.NewCounter(50)
 
-	lastChangeTime = state.NewCounter(204)
+	lastChangeTime        = state.NewCounter(204)
+	indexedChangePosition = state.NewCounter(206)
 )

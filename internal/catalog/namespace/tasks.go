@@ -103,6 +103,8 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		return deleteRange(b, results, task, state.NewKey(uint64(end)), func(*catalogpb.Result) {})
 	case catalogpb.Task_DELETE_VERSION_ROOT:
 		versionRoots.Delete(b.tx, task.Key)
+	case catalogpb.Task_DELETE_CHANGE_INDEX:
+		b.rowCount += deleteIndexRange(b.tx, task.Key)
 	}
 	return true
 }

@@ -16,7 +16,7 @@ import (
 // newUpdater returns a function that runs its argument as a command, as package gc does.
 func (f *fixture) newUpdater() func(func(*state.Tx)) {
 	var nextUpdate func(*state.Tx)
-	command := state.NewCommand[protocol.Empty, protocol.Empty](200, "Update")
+	command := state.NewCommand[protocol.Empty, protocol.Empty](254, "Update")
 	command.Register(f.machine, func(tx *state.Tx, request *protocol.Empty) (*protocol.Empty, error) {
 		nextUpdate(tx)
 		return request, nil

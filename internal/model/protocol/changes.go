@@ -18,3 +18,6 @@ func GetRevisionEnd(revision uint64) uint64 { return NewChangePosition(revision,
 
 // GetChangeRevision returns the revision of position.
 func GetChangeRevision(position uint64) uint64 { return position >> recordIndexBitCount }
+
+// IsRevisionEnd reports whether position is a result of GetRevisionEnd.
+func IsRevisionEnd(position uint64) bool { return position&lastRecordIndex == lastRecordIndex }

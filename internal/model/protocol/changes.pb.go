@@ -93,11 +93,14 @@ type Change struct {
 	OldParent uint64 `protobuf:"varint,9,opt,name=old_parent,json=oldParent,proto3" json:"old_parent,omitempty"`
 	// The change also adds, removes or moves the entries below a directory, which have no changes of their own.
 	IsRecursive bool `protobuf:"varint,10,opt,name=is_recursive,json=isRecursive,proto3" json:"is_recursive,omitempty"`
-	// A stored change omits the remaining fields, except for a user who differs from the record's.
+	// A stored change omits these three fields, except for a user who differs from the record's.
 	User     string `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`
 	Revision uint64 `protobuf:"varint,12,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Unix nanoseconds.
-	Time          int64 `protobuf:"fixed64,13,opt,name=time,proto3" json:"time,omitempty"`
+	Time int64 `protobuf:"fixed64,13,opt,name=time,proto3" json:"time,omitempty"`
+	// The source of a rename over a file. That gives the destination a new version, and deletes the source.
+	OldInode      uint64 `protobuf:"varint,14,opt,name=old_inode,json=oldInode,proto3" json:"old_inode,omitempty"`
+	OldVersion    uint64 `protobuf:"varint,15,opt,name=old_version,json=oldVersion,proto3" json:"old_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,11 +226,506 @@ func (x *Change) GetTime() int64 {
 	return 0
 }
 
+func (x *Change) GetOldInode() uint64 {
+	if x != nil {
+		return x.OldInode
+	}
+	return 0
+}
+
+func (x *Change) GetOldVersion() uint64 {
+	if x != nil {
+		return x.OldVersion
+	}
+	return 0
+}
+
+// ListChangesRequest asks for one page of the changes at and below path that the caller may see.
+type ListChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The page follows this position, or else starts at the first change from since_time on (Unix nanoseconds), or else
+	// at the oldest retained change.
+	AfterPosition *uint64 `protobuf:"varint,2,opt,name=after_position,json=afterPosition,proto3,oneof" json:"after_position,omitempty"`
+	SinceTime     *int64  `protobuf:"fixed64,3,opt,name=since_time,json=sinceTime,proto3,oneof" json:"since_time,omitempty"`
+	// If not 0, no change follows this position.
+	EndPosition uint64 `protobuf:"varint,4,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	// For WatchChanges, in nanoseconds.
+	WaitTimeout   int64 `protobuf:"varint,5,opt,name=wait_timeout,json=waitTimeout,proto3" json:"wait_timeout,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListChangesRequest) Reset() {
+	*x = ListChangesRequest{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListChangesRequest) ProtoMessage() {}
+
+func (x *ListChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListChangesRequest.ProtoReflect.Descriptor instead.
+func (*ListChangesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListChangesRequest) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ListChangesRequest) GetAfterPosition() uint64 {
+	if x != nil && x.AfterPosition != nil {
+		return *x.AfterPosition
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetSinceTime() int64 {
+	if x != nil && x.SinceTime != nil {
+		return *x.SinceTime
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *ListChangesRequest) GetWaitTimeout() int64 {
+	if x != nil {
+		return x.WaitTimeout
+	}
+	return 0
+}
+
+type ChangePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first. A page may be empty although more follow.
+	Changes []*Change `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// The after_position of the next page.
+	Position uint64 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// The end of the log when the page was read, or the request's end_position.
+	EndPosition   uint64 `protobuf:"varint,3,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangePage) Reset() {
+	*x = ChangePage{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangePage) ProtoMessage() {}
+
+func (x *ChangePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangePage.ProtoReflect.Descriptor instead.
+func (*ChangePage) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ChangePage) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangePage) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ChangePage) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+type WaitForChangeKeysRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If absent, the response has only the end of the log.
+	AfterPosition *uint64 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3,oneof" json:"after_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WaitForChangeKeysRequest) Reset() {
+	*x = WaitForChangeKeysRequest{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WaitForChangeKeysRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WaitForChangeKeysRequest) ProtoMessage() {}
+
+func (x *WaitForChangeKeysRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WaitForChangeKeysRequest.ProtoReflect.Descriptor instead.
+func (*WaitForChangeKeysRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WaitForChangeKeysRequest) GetAfterPosition() uint64 {
+	if x != nil && x.AfterPosition != nil {
+		return *x.AfterPosition
+	}
+	return 0
+}
+
+// ChangeKeys tells which paths may have changes in a range of the log.
+type ChangeKeys struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The end of the range.
+	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// The sorted results of ScanChangeKeys for the range's changes.
+	Keys          []uint32 `protobuf:"fixed32,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeKeys) Reset() {
+	*x = ChangeKeys{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeKeys) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeKeys) ProtoMessage() {}
+
+func (x *ChangeKeys) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeKeys.ProtoReflect.Descriptor instead.
+func (*ChangeKeys) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChangeKeys) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *ChangeKeys) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+// ChangeFeed is the change log of one path, as one user sees it.
+type ChangeFeed struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// The fields of an rpc.Peer.
+	User          string `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	Role          uint32 `protobuf:"varint,3,opt,name=role,proto3" json:"role,omitempty"`
+	CredentialId  uint64 `protobuf:"fixed64,4,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeFeed) Reset() {
+	*x = ChangeFeed{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeFeed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeFeed) ProtoMessage() {}
+
+func (x *ChangeFeed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeFeed.ProtoReflect.Descriptor instead.
+func (*ChangeFeed) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ChangeFeed) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *ChangeFeed) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *ChangeFeed) GetRole() uint32 {
+	if x != nil {
+		return x.Role
+	}
+	return 0
+}
+
+func (x *ChangeFeed) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
+type ReadChangeFeedsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterPosition uint64                 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	EndPosition   uint64                 `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	Feeds         []*ChangeFeed          `protobuf:"bytes,3,rep,name=feeds,proto3" json:"feeds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangeFeedsRequest) Reset() {
+	*x = ReadChangeFeedsRequest{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangeFeedsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangeFeedsRequest) ProtoMessage() {}
+
+func (x *ReadChangeFeedsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangeFeedsRequest.ProtoReflect.Descriptor instead.
+func (*ReadChangeFeedsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReadChangeFeedsRequest) GetAfterPosition() uint64 {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return 0
+}
+
+func (x *ReadChangeFeedsRequest) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *ReadChangeFeedsRequest) GetFeeds() []*ChangeFeed {
+	if x != nil {
+		return x.Feeds
+	}
+	return nil
+}
+
+type ChangeFeedPage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Into ReadChangeFeedsResponse.changes.
+	ChangeIndexes []uint32 `protobuf:"varint,1,rep,packed,name=change_indexes,json=changeIndexes,proto3" json:"change_indexes,omitempty"`
+	// The feed is refused or has too many changes. ListChanges returns its error or its changes.
+	IsOmitted     bool `protobuf:"varint,2,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeFeedPage) Reset() {
+	*x = ChangeFeedPage{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeFeedPage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeFeedPage) ProtoMessage() {}
+
+func (x *ChangeFeedPage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeFeedPage.ProtoReflect.Descriptor instead.
+func (*ChangeFeedPage) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ChangeFeedPage) GetChangeIndexes() []uint32 {
+	if x != nil {
+		return x.ChangeIndexes
+	}
+	return nil
+}
+
+func (x *ChangeFeedPage) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
+	}
+	return false
+}
+
+type ReadChangeFeedsResponse struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// One for each feed of the request.
+	Pages         []*ChangeFeedPage `protobuf:"bytes,2,rep,name=pages,proto3" json:"pages,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadChangeFeedsResponse) Reset() {
+	*x = ReadChangeFeedsResponse{}
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadChangeFeedsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadChangeFeedsResponse) ProtoMessage() {}
+
+func (x *ReadChangeFeedsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_changes_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadChangeFeedsResponse.ProtoReflect.Descriptor instead.
+func (*ReadChangeFeedsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ReadChangeFeedsResponse) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+func (x *ReadChangeFeedsResponse) GetPages() []*ChangeFeedPage {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
 var File_internal_model_protocol_changes_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	"\n" +
-	"%internal/model/protocol/changes.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xb7\x03\n" +
+	"%internal/model/protocol/changes.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xf5\x03\n" +
 	"\x06Change\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cowstore.Change.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
@@ -243,14 +741,55 @@ const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	" \x01(\bR\visRecursive\x12\x12\n" +
 	"\x04user\x18\v \x01(\tR\x04user\x12\x1a\n" +
 	"\brevision\x18\f \x01(\x04R\brevision\x12\x12\n" +
-	"\x04time\x18\r \x01(\x10R\x04time\"I\n" +
+	"\x04time\x18\r \x01(\x10R\x04time\x12\x1b\n" +
+	"\told_inode\x18\x0e \x01(\x04R\boldInode\x12\x1f\n" +
+	"\vold_version\x18\x0f \x01(\x04R\n" +
+	"oldVersion\"I\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ADDED\x10\x00\x12\f\n" +
 	"\bMODIFIED\x10\x01\x12\v\n" +
 	"\aREMOVED\x10\x02\x12\v\n" +
 	"\aRENAMED\x10\x03\x12\x0e\n" +
 	"\n" +
-	"ATTRIBUTES\x10\x04B?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"ATTRIBUTES\x10\x04\"\xe0\x01\n" +
+	"\x12ListChangesRequest\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12*\n" +
+	"\x0eafter_position\x18\x02 \x01(\x04H\x00R\rafterPosition\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"since_time\x18\x03 \x01(\x10H\x01R\tsinceTime\x88\x01\x01\x12!\n" +
+	"\fend_position\x18\x04 \x01(\x04R\vendPosition\x12!\n" +
+	"\fwait_timeout\x18\x05 \x01(\x03R\vwaitTimeoutB\x11\n" +
+	"\x0f_after_positionB\r\n" +
+	"\v_since_time\"w\n" +
+	"\n" +
+	"ChangePage\x12*\n" +
+	"\achanges\x18\x01 \x03(\v2\x10.cowstore.ChangeR\achanges\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
+	"\fend_position\x18\x03 \x01(\x04R\vendPosition\"Y\n" +
+	"\x18WaitForChangeKeysRequest\x12*\n" +
+	"\x0eafter_position\x18\x01 \x01(\x04H\x00R\rafterPosition\x88\x01\x01B\x11\n" +
+	"\x0f_after_position\"<\n" +
+	"\n" +
+	"ChangeKeys\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\aR\x04keys\"m\n" +
+	"\n" +
+	"ChangeFeed\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12\x12\n" +
+	"\x04role\x18\x03 \x01(\rR\x04role\x12#\n" +
+	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\"\x8e\x01\n" +
+	"\x16ReadChangeFeedsRequest\x12%\n" +
+	"\x0eafter_position\x18\x01 \x01(\x04R\rafterPosition\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x12*\n" +
+	"\x05feeds\x18\x03 \x03(\v2\x14.cowstore.ChangeFeedR\x05feeds\"V\n" +
+	"\x0eChangeFeedPage\x12%\n" +
+	"\x0echange_indexes\x18\x01 \x03(\rR\rchangeIndexes\x12\x1d\n" +
+	"\n" +
+	"is_omitted\x18\x02 \x01(\bR\tisOmitted\"u\n" +
+	"\x17ReadChangeFeedsResponse\x12*\n" +
+	"\achanges\x18\x01 \x03(\v2\x10.cowstore.ChangeR\achanges\x12.\n" +
+	"\x05pages\x18\x02 \x03(\v2\x18.cowstore.ChangeFeedPageR\x05pagesB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_changes_proto_rawDescOnce sync.Once
@@ -265,20 +804,32 @@ func file_internal_model_protocol_changes_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_model_protocol_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_model_protocol_changes_proto_goTypes = []any{
-	(Change_Kind)(0), // 0: cowstore.Change.Kind
-	(*Change)(nil),   // 1: cowstore.Change
-	(FileType)(0),    // 2: cowstore.FileType
+	(Change_Kind)(0),                 // 0: cowstore.Change.Kind
+	(*Change)(nil),                   // 1: cowstore.Change
+	(*ListChangesRequest)(nil),       // 2: cowstore.ListChangesRequest
+	(*ChangePage)(nil),               // 3: cowstore.ChangePage
+	(*WaitForChangeKeysRequest)(nil), // 4: cowstore.WaitForChangeKeysRequest
+	(*ChangeKeys)(nil),               // 5: cowstore.ChangeKeys
+	(*ChangeFeed)(nil),               // 6: cowstore.ChangeFeed
+	(*ReadChangeFeedsRequest)(nil),   // 7: cowstore.ReadChangeFeedsRequest
+	(*ChangeFeedPage)(nil),           // 8: cowstore.ChangeFeedPage
+	(*ReadChangeFeedsResponse)(nil),  // 9: cowstore.ReadChangeFeedsResponse
+	(FileType)(0),                    // 10: cowstore.FileType
 }
 var file_internal_model_protocol_changes_proto_depIdxs = []int32{
-	0, // 0: cowstore.Change.kind:type_name -> cowstore.Change.Kind
-	2, // 1: cowstore.Change.type:type_name -> cowstore.FileType
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	0,  // 0: cowstore.Change.kind:type_name -> cowstore.Change.Kind
+	10, // 1: cowstore.Change.type:type_name -> cowstore.FileType
+	1,  // 2: cowstore.ChangePage.changes:type_name -> cowstore.Change
+	6,  // 3: cowstore.ReadChangeFeedsRequest.feeds:type_name -> cowstore.ChangeFeed
+	1,  // 4: cowstore.ReadChangeFeedsResponse.changes:type_name -> cowstore.Change
+	8,  // 5: cowstore.ReadChangeFeedsResponse.pages:type_name -> cowstore.ChangeFeedPage
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_changes_proto_init() }
@@ -287,13 +838,15 @@ func file_internal_model_protocol_changes_proto_init() {
 		return
 	}
 	file_internal_model_protocol_files_proto_init()
+	file_internal_model_protocol_changes_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_model_protocol_changes_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_changes_proto_rawDesc), len(file_internal_model_protocol_changes_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

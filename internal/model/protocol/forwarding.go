@@ -31,6 +31,8 @@ var (
 		Lookup.Descriptor:        ForwardIdempotent,
 		ListDirectory.Descriptor: ForwardIdempotent,
 		ListHistory.Descriptor:   ForwardIdempotent,
+		ListChanges.Descriptor:   ForwardIdempotent,
+		WatchChanges.Descriptor:  ForwardLongPoll,
 
 		Commit.Descriptor:             ForwardMutation,
 		Merge.Descriptor:              ForwardMutation,

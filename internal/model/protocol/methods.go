@@ -102,7 +102,8 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
-		AuthorizeUpload.Descriptor:
+		AuthorizeUpload.Descriptor,
+		ListChanges.Descriptor, WatchChanges.Descriptor, WaitForChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
 		return true
 	}
 	return false

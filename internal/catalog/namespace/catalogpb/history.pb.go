@@ -300,6 +300,149 @@ func (x *ChangeLogStart) GetTime() int64 {
 	return 0
 }
 
+// ChangeIndexRow has the postings of one bucket of keys, for one range of the change log. See protocol.ScanChangeKeys.
+type ChangeIndexRow struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket uint32                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The range follows this position.
+	AfterPosition uint64 `protobuf:"varint,2,opt,name=after_position,json=afterPosition,proto3" json:"after_position,omitempty"`
+	// Sorted.
+	Keys []uint32 `protobuf:"fixed32,3,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// For each key, the end of its part of postings.
+	PostingEnds []uint32 `protobuf:"varint,4,rep,packed,name=posting_ends,json=postingEnds,proto3" json:"posting_ends,omitempty"`
+	// The ascending positions of each key's records, as varint differences that start from after_position.
+	Postings      []byte `protobuf:"bytes,5,opt,name=postings,proto3" json:"postings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeIndexRow) Reset() {
+	*x = ChangeIndexRow{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeIndexRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeIndexRow) ProtoMessage() {}
+
+func (x *ChangeIndexRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeIndexRow.ProtoReflect.Descriptor instead.
+func (*ChangeIndexRow) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ChangeIndexRow) GetBucket() uint32 {
+	if x != nil {
+		return x.Bucket
+	}
+	return 0
+}
+
+func (x *ChangeIndexRow) GetAfterPosition() uint64 {
+	if x != nil {
+		return x.AfterPosition
+	}
+	return 0
+}
+
+func (x *ChangeIndexRow) GetKeys() []uint32 {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ChangeIndexRow) GetPostingEnds() []uint32 {
+	if x != nil {
+		return x.PostingEnds
+	}
+	return nil
+}
+
+func (x *ChangeIndexRow) GetPostings() []byte {
+	if x != nil {
+		return x.Postings
+	}
+	return nil
+}
+
+// IndexChanges adds the records up to end_position to the index.
+type IndexChanges struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The command has no effect unless the index still ends here.
+	IndexedPosition uint64            `protobuf:"varint,1,opt,name=indexed_position,json=indexedPosition,proto3" json:"indexed_position,omitempty"`
+	EndPosition     uint64            `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
+	Rows            []*ChangeIndexRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IndexChanges) Reset() {
+	*x = IndexChanges{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexChanges) ProtoMessage() {}
+
+func (x *IndexChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexChanges.ProtoReflect.Descriptor instead.
+func (*IndexChanges) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *IndexChanges) GetIndexedPosition() uint64 {
+	if x != nil {
+		return x.IndexedPosition
+	}
+	return 0
+}
+
+func (x *IndexChanges) GetEndPosition() uint64 {
+	if x != nil {
+		return x.EndPosition
+	}
+	return 0
+}
+
+func (x *IndexChanges) GetRows() []*ChangeIndexRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
 var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
@@ -328,7 +471,17 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\"@\n" +
 	"\x0eChangeLogStart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04timeBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\x04time\x18\x02 \x01(\x10R\x04time\"\xa2\x01\n" +
+	"\x0eChangeIndexRow\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\rR\x06bucket\x12%\n" +
+	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\x12\x12\n" +
+	"\x04keys\x18\x03 \x03(\aR\x04keys\x12!\n" +
+	"\fposting_ends\x18\x04 \x03(\rR\vpostingEnds\x12\x1a\n" +
+	"\bpostings\x18\x05 \x01(\fR\bpostings\"\x92\x01\n" +
+	"\fIndexChanges\x12)\n" +
+	"\x10indexed_position\x18\x01 \x01(\x04R\x0findexedPosition\x12!\n" +
+	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x124\n" +
+	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rowsBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_history_proto_rawDescOnce sync.Once
@@ -342,20 +495,23 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeRecord)(nil),      // 0: cowstore.catalog.ChangeRecord
 	(*ChangeRecordTasks)(nil), // 1: cowstore.catalog.ChangeRecordTasks
 	(*ChangeLogStart)(nil),    // 2: cowstore.catalog.ChangeLogStart
-	(*protocol.Change)(nil),   // 3: cowstore.Change
+	(*ChangeIndexRow)(nil),    // 3: cowstore.catalog.ChangeIndexRow
+	(*IndexChanges)(nil),      // 4: cowstore.catalog.IndexChanges
+	(*protocol.Change)(nil),   // 5: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
-	3, // 0: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	5, // 0: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	3, // 1: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -369,7 +525,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -33,6 +33,7 @@ const (
 	Task_RELEASE_PINS        Task_Kind = 4
 	Task_DELETE_LEASE        Task_Kind = 5
 	Task_DELETE_VERSION_ROOT Task_Kind = 6
+	Task_DELETE_CHANGE_INDEX Task_Kind = 7
 )
 
 // Enum value maps for Task_Kind.
@@ -45,6 +46,7 @@ var (
 		4: "RELEASE_PINS",
 		5: "DELETE_LEASE",
 		6: "DELETE_VERSION_ROOT",
+		7: "DELETE_CHANGE_INDEX",
 	}
 	Task_Kind_value = map[string]int32{
 		"NONE":                0,
@@ -54,6 +56,7 @@ var (
 		"RELEASE_PINS":        4,
 		"DELETE_LEASE":        5,
 		"DELETE_VERSION_ROOT": 6,
+		"DELETE_CHANGE_INDEX": 7,
 	}
 )
 
@@ -1105,10 +1108,10 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0eDirectoryClone\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12%\n" +
-	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xd8\x01\n" +
+	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xf1\x01\n" +
 	"\x04Task\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.cowstore.catalog.Task.KindR\x04kind\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\x8c\x01\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xa5\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x11\n" +
 	"\rPURGE_VERSION\x10\x01\x12\x15\n" +
@@ -1116,7 +1119,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0fPURGE_DIRECTORY\x10\x03\x12\x10\n" +
 	"\fRELEASE_PINS\x10\x04\x12\x10\n" +
 	"\fDELETE_LEASE\x10\x05\x12\x17\n" +
-	"\x13DELETE_VERSION_ROOT\x10\x06\"\x1a\n" +
+	"\x13DELETE_VERSION_ROOT\x10\x06\x12\x17\n" +
+	"\x13DELETE_CHANGE_INDEX\x10\a\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\xcd\x01\n" +
 	"\x05Usage\x12#\n" +
