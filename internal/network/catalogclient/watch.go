@@ -12,13 +12,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const (
-	// clientWatchWait and nodeWatchWait are the durations of an idle long poll. With watchMargin, they bound how long a
-	// paused source hides a change.
-	clientWatchWait = 30 * time.Second
-	nodeWatchWait   = 3 * time.Second
-	watchMargin     = 2 * time.Second
+// clientWatchWait and nodeWatchWait are the durations of an idle long poll, which are random because one change ends
+// the polls of all watchers. With watchMargin, they bound how long a paused source hides a change.
+var (
+	clientWatchWait = sched.Backoff{Initial: 50 * time.Second, Limit: 50 * time.Second}
+	nodeWatchWait   = sched.Backoff{Initial: 4 * time.Second, Limit: 4 * time.Second}
 )
+
+const watchMargin = 2 * time.Second
 
 // watchBackoff paces a watch once each replica may have failed.
 var watchBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 2 * time.Second}
@@ -64,12 +65,12 @@ func (c *Client) waitAfterWatchFailure(ctx context.Context, failureCount int) {
 func (c *Client) AwaitChange(
 	ctx context.Context, topic *protocol.TopicDescriptor, version uint64,
 ) (response *protocol.WatchResponse, err error) {
-	request := &protocol.WatchRequest{Topic: topic.Name, Version: version, MaxWait: int64(nodeWatchWait)}
-	if c.usesProxies {
-		request.MaxWait = int64(clientWatchWait)
-	}
-	if version == 0 {
-		request.MaxWait = 0
+	request := &protocol.WatchRequest{Topic: topic.Name, Version: version}
+	if wait := nodeWatchWait; version != 0 {
+		if c.usesProxies {
+			wait = clientWatchWait
+		}
+		request.MaxWait = int64(wait.DrawDelay(c.scheduler, 0))
 	}
 	// An endpoint cancels pollContext when it moves, which is no failure.
 	pollContext, cancel := context.WithCancel(ctx)

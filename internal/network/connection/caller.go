@@ -32,6 +32,10 @@ type Caller struct {
 func (c *Caller) Call(
 	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
 ) (rpc.Message, error) {
+	if method == protocol.Watch.Descriptor {
+		// A long poll is silent by design.
+		return c.Client.Call(ctx, address, method, body, payload)
+	}
 	silenceStart := c.silences.recordCall(address)
 	response, err := c.Client.Call(ctx, address, method, body, payload)
 	if !rpc.IsUnanswered(err) {

@@ -45,3 +45,17 @@ func TestClientPingsOnlyOneOfTheRestartedNodes(t *testing.T) {
 	}
 	require.EqualValues(t, 1, pingCount.Load())
 }
+
+func TestLongPollDoesNotMakeANodeSilent(t *testing.T) {
+	caller := &Caller{Client: transport.NewClient(transport.ClientOptions{})}
+	defer caller.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	_, err = protocol.Watch.Call(ctx, caller, listener.Addr().String(), &protocol.WatchRequest{})
+	require.True(t, rpc.IsUnanswered(err))
+	_, isRecorded := caller.silences.startTimes.Load(listener.Addr().String())
+	require.False(t, isRecorded)
+}
