@@ -102,9 +102,7 @@ func (m *Machine) registerBatchCommand() {
 	}
 	m.prefetcher.handlers[batchCommandID] = func(encoded []byte) {
 		for command := range SplitBatch(encoded) {
-			if prefetch := m.prefetcher.handlers[command[0]]; prefetch != nil {
-				prefetch(command[1:])
-			}
+			m.prefetchCommand(command)
 		}
 	}
 }

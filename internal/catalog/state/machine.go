@@ -56,11 +56,15 @@ type Machine struct {
 	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
 	flushErrors chan error
 	// tx is reused by every Apply.
-	tx          Tx
-	stagedFiles []string
-	checkpoint  atomic.Pointer[Checkpoint]
-	damage      sched.Signal
-	isSuspended atomic.Bool
+	tx Tx
+	// speculation is nil or follows the last batch. storage.writerMutex guards it.
+	speculation *speculation
+	// isSpeculable is indexed by command ID.
+	isSpeculable [256]bool
+	stagedFiles  []string
+	checkpoint   atomic.Pointer[Checkpoint]
+	damage       sched.Signal
+	isSuspended  atomic.Bool
 	// isAppliedElsewhere is nil until SetPanicCheck is called.
 	isAppliedElsewhere func(index uint64) bool
 
@@ -111,18 +115,19 @@ func Open(options Options) (*Machine, error) {
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		storage:     newStorage(db, int(options.CacheSize/8), int(options.CacheSize/2)),
 		tx:          Tx{references: map[byte]referenceCounts{}},
 		flushErrors: flushErrors,
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
+	machine.storage = newStorage(db, int(options.CacheSize/8), int(options.CacheSize/2), machine.discardSpeculation)
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
 	machine.discardEvents()
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
 	machine.registerBatchCommand()
+	machine.registerAnnouncement()
 	machine.adjustPrefetch()
 	return machine, nil
 }
@@ -173,8 +178,11 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 func (m *Machine) executeCommands(firstIndex uint64, commands [][]byte) []any {
 	results := make([]any, len(commands))
 	for offset, command := range commands {
-		if len(command) > 0 {
-			results[offset] = m.executeCommand(firstIndex+uint64(offset), command)
+		index := firstIndex + uint64(offset)
+		if executed, isAdopted := m.adoptSpeculation(index, command); isAdopted {
+			results[offset] = executed
+		} else if len(command) > 0 {
+			results[offset] = m.executeCommand(index, command)
 		}
 	}
 	return results
@@ -197,6 +205,7 @@ func (m *Machine) ApplyAndRewrite(commands [][]byte, index uint64, metadata []by
 	appliedIndex, _ := m.GetApplied()
 	m.applyBatch(index, metadata, func() {
 		m.executeCommands(appliedIndex+1, commands)
+		m.discardSpeculation()
 		m.tx.beginCommand(index)
 		change(&m.tx)
 	})
@@ -214,11 +223,10 @@ func (m *Machine) applyBatch(lastIndex uint64, metadata []byte, execute func()) 
 func (m *Machine) writeBatch(lastIndex uint64, metadata []byte, execute func()) (hasNewVersion bool) {
 	m.storage.writerMutex.Lock()
 	defer m.storage.writerMutex.Unlock()
-	tx := &m.tx
-	tx.view = m.storage.acquireView()
+	tx := m.beginBatch()
 	defer tx.release()
-	tx.output, tx.activeEnd = tx.active, allWrites
 	execute()
+	m.discardSpeculation() // The batch may have been empty.
 	previous, exists := tx.get([]byte(headerKey))
 	if metadata == nil {
 		_, metadata = tx.getApplied()
@@ -227,6 +235,14 @@ func (m *Machine) writeBatch(lastIndex uint64, metadata []byte, execute func()) 
 	tx.output.addWrite([]byte(headerKey), row{append(header, metadata...), true})
 	m.storage.publishWrites()
 	return exists && previous[0] != header[0]
+}
+
+// beginBatch requires writerMutex. The caller releases the view of the result.
+func (m *Machine) beginBatch() *Tx {
+	tx := &m.tx
+	tx.view = m.storage.acquireView()
+	tx.output, tx.activeEnd = tx.active, allWrites
+	return tx
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.

@@ -42,6 +42,13 @@ func (m *Machine) Prefetch(command []byte) {
 	}
 }
 
+// prefetchCommand loads the rows of a command that is part of another entry.
+func (m *Machine) prefetchCommand(command []byte) {
+	if prefetch := m.prefetcher.handlers[command[0]]; prefetch != nil {
+		prefetch(command[1:])
+	}
+}
+
 // adjustPrefetch enables the prefetch for a state that may not fit in the row cache. For a smaller one, it costs more
 // CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {

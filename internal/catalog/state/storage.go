@@ -18,6 +18,8 @@ type storage struct {
 	writerMutex sync.Mutex
 	// written is closed once Pebble has every frozen buffer.
 	written chan struct{}
+	// discardSpeculation rolls back the writes that no batch has published. It requires writerMutex.
+	discardSpeculation func()
 
 	mutex  sync.Mutex // guards latest
 	latest view
@@ -36,8 +38,11 @@ func (b *baseSnapshot) release() {
 	}
 }
 
-func newStorage(db *pebble.DB, bufferSize, cacheSize int) *storage {
-	s := &storage{db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{})}
+func newStorage(db *pebble.DB, bufferSize, cacheSize int, discardSpeculation func()) *storage {
+	s := &storage{
+		db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{}),
+		discardSpeculation: discardSpeculation,
+	}
 	close(s.written)
 	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(cacheSize))}
 	return s
@@ -70,6 +75,7 @@ func (s *storage) publishWrites() {
 func (s *storage) freezeBuffer(minimumSize int) (earlierWritten, allWritten <-chan struct{}) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
+	s.discardSpeculation()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	buffer, cache, earlierWritten := s.latest.active, s.latest.base.cache, s.written

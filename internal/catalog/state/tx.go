@@ -45,16 +45,21 @@ func (t *Tx) Try(change func() error) error {
 	recordCount := len(t.undoLog)
 	err := change()
 	if err != nil {
-		for _, undone := range slices.Backward(t.undoLog[recordCount:]) {
-			if undone.added != 0 {
-				t.output.removeWrite(undone.added, undone.replaced)
-			} else {
-				undone.counts.add(undone.number, -undone.difference)
-			}
-		}
-		t.undoLog = slices.Delete(t.undoLog, recordCount, len(t.undoLog))
+		t.rollBack(recordCount)
 	}
 	return err
+}
+
+// rollBack undoes the changes after the first recordCount of the command.
+func (t *Tx) rollBack(recordCount int) {
+	for _, undone := range slices.Backward(t.undoLog[recordCount:]) {
+		if undone.added != 0 {
+			t.output.removeWrite(undone.added, undone.replaced)
+		} else {
+			undone.counts.add(undone.number, -undone.difference)
+		}
+	}
+	t.undoLog = slices.Delete(t.undoLog, recordCount, len(t.undoLog))
 }
 
 // writeRow copies key and next.

@@ -40,6 +40,10 @@ type proposalQueue struct {
 	// membershipIndex is the index of the last membership change that this leader proposed.
 	membershipIndex uint64
 	expiryTick      uint64
+	// isAnnounced is true if the first waiting proposal has been announced.
+	isAnnounced bool
+	// announcementIndex is that of the announcement whose speculation holds back all waiting proposals, or 0.
+	announcementIndex uint64
 }
 
 func (q *proposalQueue) complete(proposal Proposal, result any, err error) {
@@ -73,13 +77,41 @@ func (q *proposalQueue) flushProposals(mayStart bool) {
 		for _, proposal := range q.waiting {
 			q.complete(proposal, nil, err)
 		}
-		q.waiting = nil
+		q.waiting, q.isAnnounced = nil, false
 		return
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
-	if mayStart && !n.writer.hasChanges() && n.proposals.canAppend() {
-		q.appendProposals(nil, q.waiting)
-		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
+	if mayStart && !n.writer.hasChanges() && q.canAppend() && q.announcementIndex == 0 {
+		q.appendWaitingProposals()
+	}
+}
+
+// appendWaitingProposals stops at a command that needs an announcement, and appends that in its place.
+func (q *proposalQueue) appendWaitingProposals() {
+	n, count := q.engine, 0
+	if q.isAnnounced {
+		count = 1
+	}
+	var announcement []byte
+	for ; count < len(q.waiting); count++ {
+		if announcement = n.config.Machine.BuildAnnouncement(q.waiting[count].Command); announcement != nil {
+			break
+		}
+	}
+	batch := q.waiting[:count:count]
+	if q.isAnnounced = announcement != nil; q.isAnnounced {
+		q.announcementIndex = n.lastIndex + uint64(count) + 1
+		q.pendingSize += entryOverhead + len(announcement)
+		batch = append(batch, Proposal{Command: announcement, Complete: func(any, error) {}})
+	}
+	q.appendProposals(nil, batch)
+	q.waiting = slices.Delete(q.waiting, 0, count)
+}
+
+// endAnnouncement is called once no speculation is to be expected for the entries up to index.
+func (q *proposalQueue) endAnnouncement(index uint64) {
+	if index >= q.announcementIndex {
+		q.announcementIndex = 0
 	}
 }
 
@@ -127,5 +159,5 @@ func (q *proposalQueue) abandonProposals() {
 			"catalog replica %s stopped leading after it appended the command at index=%d",
 			q.engine.config.Name, proposal.position.index))
 	}
-	q.appended, q.membershipIndex = nil, 0
+	q.appended, q.membershipIndex, q.announcementIndex = nil, 0, 0
 }

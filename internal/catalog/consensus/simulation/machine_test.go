@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"hash/crc64"
 	"io"
@@ -26,6 +27,9 @@ type machine struct {
 	// states holds the durable state, and then the state after each later batch.
 	states []machineState
 	staged *machineState
+	// These are the arguments of the last Speculate that was in time.
+	speculatedIndex   uint64
+	speculatedCommand []byte
 }
 
 func (m *machine) getState() machineState { return m.states[len(m.states)-1] }
@@ -38,6 +42,27 @@ func (m *machine) crash() *machine {
 
 func (m *machine) Prefetch([]byte) {}
 
+// announcementPrefix replaces the number of a proposal.
+const announcementPrefix = "\xff\xff\xff\xff"
+
+func (m *machine) BuildAnnouncement(command []byte) []byte {
+	if interval := m.replica.world.announcementInterval; interval == 0 || len(command) == 0 ||
+		binary.LittleEndian.Uint32(command)%interval != 0 {
+		return nil
+	}
+	return append([]byte(announcementPrefix), command...)
+}
+
+func (m *machine) IsAnnouncement(command []byte) bool {
+	return bytes.HasPrefix(command, []byte(announcementPrefix))
+}
+
+func (m *machine) Speculate(index uint64, announcement []byte) {
+	if index == m.getState().Index {
+		m.speculatedIndex, m.speculatedCommand = index+1, announcement[len(announcementPrefix):]
+	}
+}
+
 func (m *machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
 	w, state := m.replica.world, m.getState()
 	if firstIndex != state.Index+1 {
@@ -46,6 +71,12 @@ func (m *machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 	var results []any
 	for _, command := range commands {
 		state.Index, state.Hash = state.Index+1, crc64.Update(state.Hash+1, hashTable, command)
+		if state.Index == m.speculatedIndex && bytes.Equal(command, m.speculatedCommand) {
+			w.counts["adopted speculation"]++
+		}
+		if m.IsAnnouncement(command) {
+			command = nil
+		}
 		w.checkAppliedEntry(m.replica, state, command)
 		results = append(results, state.Index)
 	}

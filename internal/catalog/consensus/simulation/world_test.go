@@ -55,9 +55,11 @@ type world struct {
 	replicas []*replica
 	servers  []*server
 	// level is the feature level that every state machine reports.
-	level   feature.Level
-	network network
-	history history
+	level feature.Level
+	// announcementInterval, if not 0, makes the leader announce one of that many commands.
+	announcementInterval uint32
+	network              network
+	history              history
 	// counts tells how often each fault and each recovery path occurred.
 	counts map[string]uint64
 }
