@@ -41,6 +41,8 @@ const (
 	indexChangesID = 200
 	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
 	recordVerificationID = 71
+	// announcementID never has an effect.
+	announcementID = 231
 )
 
 // recordedEntry is a command of a catalog's log, and the hash of the state that the recording release derived from it.
@@ -81,7 +83,7 @@ func TestRecordedLogs(t *testing.T) {
 	}
 	machine := openEmptyMachine(t)
 	for id, isCovered := range hasChangedState {
-		if !isCovered && id != recordVerificationID {
+		if !isCovered && id != recordVerificationID && id != announcementID {
 			// Register panics for an ID that is in use.
 			require.NotPanics(t, func() {
 				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)

@@ -52,6 +52,7 @@ func RegisterCommands(machine *state.Machine) {
 	releaseLeaseCommand.Register(machine, applyReleaseLease)
 	commitCommand.Register(machine, applyCommit)
 	commitCommand.RegisterPrefetch(machine, prefetchCommit)
+	commitCommand.AllowSpeculation(machine)
 	commitPatchesCommand.Register(machine, applyCommitPatches)
 	resolveCommand.Register(machine, applyResolveTransaction)
 	beginCloneCommand.Register(machine, applyBeginDirectoryClone)
