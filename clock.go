@@ -2,10 +2,8 @@ package cowstore
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -17,13 +15,10 @@ type ClockReading struct {
 	Time time.Time
 }
 
-// ReadClock returns the leader's time at one moment during the call, or zero if the cluster does not report it.
+// ReadClock returns the leader's time at one moment during the call.
 func (c *Client) ReadClock(ctx context.Context) (ClockReading, error) {
 	reading, err := catalogclient.Call(ctx, c.catalog, protocol.ReadClock, &protocol.Empty{})
-	switch {
-	case errors.Is(err, errcode.UnsupportedVersion):
-		return ClockReading{}, nil
-	case err != nil:
+	if err != nil {
 		return ClockReading{}, err
 	}
 	return ClockReading{Term: reading.Term, Time: time.Unix(0, reading.Time)}, nil

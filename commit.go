@@ -144,7 +144,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 // copyToMainUpload writes the patch again under the transaction's own ID, so that the combiner can take it.
 func (f *File) copyToMainUpload(ctx context.Context) error {
 	t := f.transaction
-	writer, err := t.client.content.NewWriter(t.upload, f.base.File.Root, t.lease.Level)
+	writer, err := t.client.content.NewWriter(t.upload, f.base.File.Root)
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ type FileInfo struct {
 	BlockSize int `json:"block_size,omitempty"`
 	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
-	// OmitsExtendedAttributes is set by ReadDir and ReadDirPage if the entry has any. A replica of v0.1.0 never sets it.
+	// OmitsExtendedAttributes is set by ReadDir and ReadDirPage if the entry has any.
 	OmitsExtendedAttributes bool `json:"-"`
 	// IsDeleted is set by ReadDirWithDeleted.
 	IsDeleted bool `json:"deleted,omitempty"`

@@ -4,7 +4,6 @@ import (
 	"context"
 	"path"
 
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
@@ -28,9 +27,7 @@ func (c *Client) expandPath(ctx context.Context, entryPath string) (string, erro
 	return path.Join(start.Path, remainder), err
 }
 
-// SupportsInodePaths reports whether the cluster accepts the paths of JoinInodePath, which it does unless an upgrade
-// from v0.1.0 has yet to be finalized. It normally makes no round trip.
-func (c *Client) SupportsInodePaths(ctx context.Context) (bool, error) {
-	level, err := c.session.GetFeatureLevel(ctx)
-	return level >= feature.Level2, err
-}
+// SupportsInodePaths reports whether the cluster accepts the paths of JoinInodePath.
+//
+// Deprecated: every cluster that this release works with does.
+func (c *Client) SupportsInodePaths(context.Context) (bool, error) { return true, nil }

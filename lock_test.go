@@ -2,7 +2,6 @@ package cowstore_test
 
 import (
 	"context"
-	"errors"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -326,27 +324,5 @@ func TestLockFollowsItsFileThroughRenames(t *testing.T) {
 		})
 		_, err := f.second.TryLock(f.Context(), "/shot/b", shared)
 		require.ErrorIs(f, err, cowstore.ErrLocked)
-	})
-}
-
-func TestSharedLockFromBeforeTheUpgradeExcludesAfterIt(t *testing.T) {
-	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
-		methods := []*rpc.Descriptor{protocol.SetLocks.Descriptor, protocol.ReportLocks.Descriptor}
-		for _, method := range methods {
-			client.Link.SetInterceptor(method, func(clienttest.Deliver) (rpc.Message, error) {
-				return rpc.Message{}, errcode.UnsupportedVersion.Errorf("this node has no such method")
-			})
-		}
-		_, err := client.Lock(t.Context(), "/a", exclusive)
-		require.ErrorIs(t, err, errcode.UnsupportedVersion)
-		require.ErrorIs(t, err, errors.ErrUnsupported)
-		_, err = client.Lock(t.Context(), "/a", shared)
-		require.NoError(t, err)
-		for _, method := range methods {
-			client.Link.SetInterceptor(method, nil)
-		}
-		time.Sleep(5 * time.Second)
-		_, err = cluster.Dial(t).TryLock(t.Context(), "/a", exclusive)
-		require.ErrorIs(t, err, cowstore.ErrLocked)
 	})
 }

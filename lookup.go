@@ -1,14 +1,10 @@
 package cowstore
 
 import (
-	"cmp"
 	"context"
 	"iter"
-	"path"
-	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/client/session"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -62,8 +58,7 @@ type PageOptions struct {
 	MaxLength uint32
 }
 
-// ReadDirPage returns as many of the selected entries as one response holds. A replica of v0.1.0 looks for Names only
-// among the first MaxPageLength entries.
+// ReadDirPage returns as many of the selected entries as one response holds.
 func (c *Client) ReadDirPage(ctx context.Context, directory string, options PageOptions) ([]FileInfo, error) {
 	directory, err := limits.CleanReadPath(directory)
 	if err != nil {
@@ -75,17 +70,15 @@ func (c *Client) ReadDirPage(ctx context.Context, directory string, options Page
 	if err != nil {
 		return nil, err
 	}
-	entries, names := make([]FileInfo, 0, len(page.Files)), slices.Sorted(slices.Values(options.Names))
-	for _, file := range page.Files {
-		if _, isNamed := slices.BinarySearch(names, path.Base(file.Path)); isNamed || len(names) == 0 {
-			entries = append(entries, decodeFileInfo(file))
-		}
+	entries := make([]FileInfo, len(page.Files))
+	for index, file := range page.Files {
+		entries[index] = decodeFileInfo(file)
 	}
-	return entries[:min(len(entries), int(cmp.Or(options.MaxLength, MaxPageLength)))], nil
+	return entries, nil
 }
 
 // ReadDirWithDeleted is ReadDir that adds, for each name without a current entry, the entry that Restore would bring
-// back, with IsDeleted set. The directory itself may have been deleted. An upgrade from v0.1.0 must be finalized first.
+// back, with IsDeleted set. The directory itself may have been deleted.
 func (c *Client) ReadDirWithDeleted(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
 	return c.listFiles(ctx, protocol.ListDirectory, path, true)
 }
@@ -100,10 +93,6 @@ func (c *Client) listFiles(
 ) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
 		path, err := limits.CleanReadPath(path)
-		if err == nil && includesDeleted {
-			level, levelError := c.session.GetFeatureLevel(ctx)
-			err = cmp.Or(levelError, level.Require(feature.Level2, "listing deleted entries"))
-		}
 		if err != nil {
 			yield(FileInfo{}, err)
 			return

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -24,8 +23,7 @@ type NameLock struct {
 }
 
 // TryLockName locks name in the directory with that inode. LockShared is always granted, and costs no log entry.
-// LockExclusive fails with ErrLocked if the name has a holder. Without SupportsInodePaths, a new leader learns of the
-// lock within 2 s, and one of v0.2.0 or earlier ignores it: the result then has only its Mode.
+// LockExclusive fails with ErrLocked if the name has a holder.
 func (c *Client) TryLockName(ctx context.Context, directory uint64, name string, mode LockMode) (*NameLock, error) {
 	file := FileInfo{Inode: directory, Identity: lockrange.ComputeNameIdentity(directory, name)}
 	lock := c.NewLock(file, LockOptions{Kind: LockKindName, name: name})
@@ -47,14 +45,12 @@ func (c *Client) TryLockName(ctx context.Context, directory uint64, name string,
 func (l *NameLock) Close() error { return l.lock.Close() }
 
 // RequireUnlockedName makes Commit fail with ErrLocked if another client has a NameLock on name in the directory with
-// that inode or, if name is empty, on any name in it. It has no effect until an upgrade from v0.1.0 is finalized.
+// that inode or, if name is empty, on any name in it.
 // An edit with Merge or MergeAppends is then rebased by the client, which moves no append. CommitDirectoryClone fails
 // with fs.ErrInvalid.
 func (t *Transaction) RequireUnlockedName(directory uint64, name string) error {
 	return t.modify(func() error {
-		if t.lease.Level >= feature.Level2 {
-			t.lease.UnlockedNames = append(t.lease.UnlockedNames, &protocol.DirectoryName{Directory: directory, Name: name})
-		}
+		t.lease.UnlockedNames = append(t.lease.UnlockedNames, &protocol.DirectoryName{Directory: directory, Name: name})
 		return nil
 	})
 }

@@ -29,7 +29,7 @@ func (c *Client) FindLastRename(ctx context.Context, path string) (RenameRecord,
 }
 
 // StatMovedFile is Stat of the inode path of reader's file. It also follows a rename over another file whose retention
-// has ended, unless the file has been rewritten since. It requires SupportsInodePaths.
+// has ended, unless the file has been rewritten since.
 func (c *Client) StatMovedFile(ctx context.Context, reader *Reader) (FileInfo, error) {
 	file := reader.pin.File
 	response, err := c.sendLookup(ctx, &protocol.LookupRequest{Path: JoinInodePath(file.Inode, ""), MovedFile: file})

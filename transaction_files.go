@@ -242,7 +242,7 @@ func (t *Transaction) addDerivedFile(options operationOptions, base *session.Pin
 }
 
 func (t *Transaction) addFile(options operationOptions, base *session.Pin, root *protocol.Root) (*File, error) {
-	writer, err := t.client.content.NewWriter(t.upload, root, t.lease.Level)
+	writer, err := t.client.content.NewWriter(t.upload, root)
 	if err != nil {
 		return nil, err
 	}

@@ -3,10 +3,8 @@ package cowstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -25,10 +23,6 @@ type WriteAccess struct {
 // client may not even read path.
 func (c *Client) GetWriteAccess(ctx context.Context, path string) (WriteAccess, error) {
 	response, err := c.sendLookup(ctx, &protocol.LookupRequest{Path: path, IsWriteAccessOnly: true})
-	if errors.Is(err, errcode.NotFound) {
-		// A v0.1.0 replica knows no restriction before the commit.
-		return WriteAccess{}, nil
-	}
 	return decodeWriteAccess(response.GetFile().GetWriteAccess()), err
 }
 

@@ -31,10 +31,6 @@ func newConfigCommand(app *application) *cobra.Command {
 		Example: "  cowstore config set retention=7d grace_period=2h",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, assignments []string) error {
-			// A v0.1.0 leader does not check this.
-			if err := settings.CheckUnits(assignments); err != nil {
-				return err
-			}
 			request := &protocol.SetSettingsRequest{Assignments: assignments}
 			updated, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetSettings, request)
 			if err != nil {

@@ -157,12 +157,8 @@ func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool
 	return nil
 }
 
-// convertCatalogError returns nil if the catalog runs v0.1.0, which restricts no upload.
 func convertCatalogError(err error) error {
-	switch {
-	case err == nil || errors.Is(err, errcode.UnsupportedVersion):
-		return nil
-	case errors.Is(err, errcode.PermissionDenied):
+	if err == nil || errors.Is(err, errcode.PermissionDenied) {
 		return err
 	}
 	return errcode.Unavailable.Errorf("the block server could not check the upload with the catalog: %s", err.Error())

@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -67,9 +66,6 @@ func (d *delegator) delegateWork(
 
 // selectFollower keeps a family on one follower, whose cache has its nodes. The address is empty if there is none.
 func (d *delegator) selectFollower(family uint64) (address string, timeout time.Duration) {
-	if d.options.Database.GetLocalLevel() < feature.Level2 {
-		return "", 0
-	}
 	var status protocol.ClusterStatus
 	d.options.ReportReplicas(&status)
 	d.mutex.Lock()

@@ -7,7 +7,6 @@
 package combiner
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -132,7 +131,7 @@ func (s *Service) getLeader(ctx context.Context) (*leader, error) {
 
 func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest) (*protocol.CommitResult, error) {
 	path, err := limits.CleanEntryPath(request.Path)
-	if err := cmp.Or(err, s.options.Catalog.CheckInodePaths(ctx, path)); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	if request.Attempt.GetTransaction() == 0 || request.BaseVersion == 0 {

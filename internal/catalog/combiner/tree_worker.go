@@ -9,7 +9,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -75,7 +74,7 @@ func (w *treeWorker) startFold(
 	if request.Current == nil {
 		return nil, errcode.Conflict.Errorf("%q is no longer a file", request.Path)
 	}
-	fold, err := w.content.NewFold(upload, request.Current, feature.Decode(request.FeatureLevel))
+	fold, err := w.content.NewFold(upload, request.Current)
 	if err != nil {
 		return nil, err
 	}

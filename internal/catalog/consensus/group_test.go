@@ -23,6 +23,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -133,17 +134,39 @@ func (g *testGroup) openMachine(r *testReplica) {
 		valueTable.Put(tx, state.NewKey(tx.Revision()), value)
 		return new(tx.Revision()), nil
 	})
-	r.options.Machine, r.options.Cluster = r.machine, testCluster{backup.Cluster{Machine: r.machine}, r.options.Address}
+	cluster := backup.Cluster{
+		Scheduler: sched.System, Machine: r.machine,
+		Client: backup.Client{Caller: g.newCaller(r.options.Name), Timeout: testTimeout},
+	}
+	r.options.Machine, r.options.Cluster = r.machine, testCluster{cluster}
 }
 
-// testCluster lists the replica itself as a block server, whose witness is empty after each start.
-type testCluster struct {
-	backup.Cluster
-	address string
+// testCluster lists one block server.
+type testCluster struct{ backup.Cluster }
+
+func (testCluster) ListBlockServers() (feature.Level, []core.BlockServer, error) {
+	return feature.SupportedLevel, []core.BlockServer{{Name: "block-server", Address: "block-server"}}, nil
 }
 
-func (c testCluster) ListBlockServers() (feature.Level, []core.BlockServer, error) {
-	return feature.Level1, []core.BlockServer{{Name: "block-server", Address: c.address}}, nil
+// startWitness starts the block server, and waits until every replica lists it, as a recovery requires.
+func (g *testGroup) startWitness() {
+	mux := &rpc.Mux{}
+	rpc.Handle(mux, protocol.SyncWitness, witness.Open(witness.Options{
+		FS: vfs.NewMem(), Directories: []string{"/"}, Name: "block-server", Random: sched.System, Logger: slog.Default(),
+	}).Sync)
+	rpc.Handle(mux, protocol.GetSeenRevision, func(context.Context, *protocol.Empty) (*protocol.Revision, error) {
+		return nil, nil
+	})
+	rpc.Handle(mux, protocol.GetSavedRevocations,
+		func(context.Context, *protocol.Empty) (*protocol.RevocationList, error) { return nil, nil })
+	g.network.Attach("block-server", mux)
+	for _, r := range g.replicas {
+		g.waitUntil(r.options.Name+" lists the witness", func() bool {
+			_, encoded := r.machine.GetApplied()
+			metadata, err := consensuspb.DecodeMetadata(encoded)
+			return err == nil && len(metadata.GetMembership().GetWitnesses()) > 0
+		})
+	}
 }
 
 func (g *testGroup) newCaller(name string) rpc.Caller {
@@ -165,9 +188,6 @@ func (g *testGroup) startReplica(r *testReplica) {
 	r.database = state.NewDatabase(r.machine, r.Replica)
 	mux := &rpc.Mux{}
 	r.RegisterHandlers(mux)
-	rpc.Handle(mux, protocol.SyncWitness, witness.Open(witness.Options{
-		FS: vfs.NewMem(), Directories: []string{"/"}, Name: "block-server", Random: sched.System, Logger: slog.Default(),
-	}).Sync)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

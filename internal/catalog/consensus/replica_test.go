@@ -116,6 +116,7 @@ func TestMajorityRestartsWithoutTheThirdReplica(t *testing.T) {
 func TestSingleReplicaStartsAfterReboot(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, rpctest.NewNetwork(), 1, 1<<20)
+	g.startWitness()
 	expected, only := g.commitValues(5, 10), g.replicas[0]
 	only.stop()
 	require.NoError(t, os.RemoveAll(only.options.MarkerDirectory))
@@ -199,6 +200,7 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 func TestOperatorVouchesForDisksAfterRebootWithoutOneReplica(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, rpctest.NewNetwork(), 3, 1<<20)
+	g.startWitness()
 	expected := g.commitValues(3, 10)
 	for _, r := range g.replicas {
 		r.stop()

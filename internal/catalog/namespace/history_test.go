@@ -106,7 +106,7 @@ func TestRestoreUndoesRemovalEntryByEntry(t *testing.T) {
 }
 
 func TestCommitProvesTheRootOfItsBase(t *testing.T) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		alice := newFixtureAtLevel(t, level).newClient("alice")
 		base := alice.requireCommit(newCreate("/a", 1_000_000))
 		checksum := base.Root.ComputeChecksum()

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"context"
 	"math"
 	"slices"
 	"strings"
@@ -155,12 +154,4 @@ func convertRenameSources(operations []*protocol.Operation) {
 
 func hasInodePath(operation *protocol.Operation) bool {
 	return limits.IsInodePath(operation.Path) || limits.IsInodePath(operation.GetSourcePath())
-}
-
-// CheckInodePaths keeps inode paths out of the log while it may have a v0.1.0 replica, which would refuse them.
-func (s *Service) CheckInodePaths(ctx context.Context, paths ...string) error {
-	if !slices.ContainsFunc(paths, limits.IsInodePath) {
-		return nil
-	}
-	return s.options.Database.RequireLevel(ctx, feature.Level2, "a path that starts at an inode")
 }

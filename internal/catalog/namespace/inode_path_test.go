@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -70,11 +69,4 @@ func TestCommitThatLowersAQuotaPassesWithAnInodePath(t *testing.T) {
 	alice.requireRefusal(errcode.NotFound, newRename("/show/absent/a", "/archive/a"), newCreate(directory+"note", 0))
 	alice.requireCommit(newRename("/show/a", "/archive/a"), newCreate(directory+"note", 1))
 	require.Equal(t, []string{"/show/b", "/show/note"}, alice.listTree("/show"))
-}
-
-func TestInodePathIsNotLoggedBeforeFinalizing(t *testing.T) {
-	alice := newFixtureAtLevel(t, feature.Level1).newClient("alice")
-	_, err := alice.Commit(alice.ctx, alice.newCommit(newMakeDirectory(limits.JoinInodePath(rootInode, "a"))))
-	require.ErrorContains(t, err, "finalize")
-	require.Nil(t, alice.lookupFile("/a", 0))
 }

@@ -103,7 +103,7 @@ func (c *client) runRandomOperation(t *rapid.T) {
 }
 
 func TestRestoreBelowMovedDirectoryKeepsTheLimits(t *testing.T) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		alice := newFixtureAtLevel(t, level).newClient("alice")
 		chain := strings.Repeat("/d", 200)
 		alice.requireCommit(newCreate("/a"+chain, 1))
@@ -132,7 +132,7 @@ func TestTreeAboveTheLimitsCanBeListedAndRemoved(t *testing.T) {
 		&catalogpb.Commit{Caller: alice.newCaller(alice.ctx), Request: alice.newCommit(operations...)})
 	require.NoError(t, errors.Join(err, result.GetRefusal().Decode()))
 
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		require.NoError(t, alice.options.Database.RaiseLevel(alice.ctx, level))
 		alice.requireRefusal(errcode.LimitExceeded, newRestore("/tree", 0))
 		alice.requireRefusal(errcode.LimitExceeded, newRename("/tree", "/longer"))

@@ -30,16 +30,6 @@ func GetLeaseHost(reader state.Reader, lease uint64) string {
 	return leaseClients.Get(reader, state.NewKey(lease)).GetHost()
 }
 
-// ListLevel1Leases returns the live leases that were opened below feature.Level2.
-func ListLevel1Leases(reader state.Reader) (leases []uint64) {
-	for key := range liveLeases.Scan(reader, nil, nil) {
-		if !leaseClients.Has(reader, key) {
-			leases = append(leases, key.Uint64(0))
-		}
-	}
-	return leases
-}
-
 // GetLastID returns a number that no existing inode or version exceeds, and that every later one does.
 func GetLastID(reader state.Reader) uint64 { return lastID.Get(reader) }
 

@@ -88,11 +88,6 @@ func (s *Service) screenPins(ctx context.Context, command *catalogpb.RenewLease)
 		// The local state may lack a recent version or grant.
 		err = s.options.Database.Read(ctx, screen)
 	}
-	if s.options.Database.GetLocalLevel() < feature.Level2 {
-		// Each replica would derive the refusals from the grants alone, unless the caller is an administrator.
-		request.PinnedVersions = subtractSorted(request.PinnedVersions, command.RefusedPins)
-		command.Caller = &catalogpb.Caller{User: command.Caller.User, Admin: true}
-	}
 	return err
 }
 

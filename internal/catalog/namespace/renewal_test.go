@@ -11,7 +11,7 @@ import (
 )
 
 func TestPinWithoutAGrantNeedsTheRootChecksum(t *testing.T) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		bob := newFixtureAtLevel(t, level).newClient("bob")
 		file := bob.requireCommit(newCreate("/show/a", 1))
 		bob.setGrant("bob", protocol.Grant_NONE, "/show")

@@ -37,8 +37,7 @@ type cloneRun struct {
 func (s *Service) CloneDirectory(
 	ctx context.Context, request *protocol.CloneDirectoryRequest,
 ) (*protocol.CommitResult, error) {
-	if err := cmp.Or(validatePaths(request.SourcePath, request.Path),
-		s.CheckInodePaths(ctx, request.SourcePath, request.Path)); err != nil {
+	if err := validatePaths(request.SourcePath, request.Path); err != nil {
 		return nil, err
 	}
 	caller := s.newCaller(ctx)

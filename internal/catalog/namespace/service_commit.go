@@ -21,11 +21,6 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 	if err := validateCommit(request); err != nil {
 		return nil, err
 	}
-	for _, operation := range request.Operations {
-		if err := s.CheckInodePaths(ctx, operation.Path, operation.GetSourcePath()); err != nil {
-			return nil, err
-		}
-	}
 	var result *protocol.CommitResult
 	if s.options.GateCommit != nil {
 		done := s.options.GateCommit(ctx, request)
@@ -90,7 +85,7 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 }
 
 // screenCommit returns the refusal of a check that applying the commit omits, or nil. No feature level checks the
-// initial administrator's revocation or bounds the rows that are read. Level 1 also verifies no base and has no budget.
+// initial administrator's revocation or bounds the rows that are read.
 func (s *Service) screenCommit(
 	ctx context.Context, command *catalogpb.Commit,
 ) (refusal *protocol.CommitResult, err error) {
@@ -102,8 +97,7 @@ func (s *Service) screenCommit(
 		})
 	}
 	isSmall := len(command.Request.Operations) <= maxUnmeteredOperationCount
-	isLevel1 := s.options.Database.GetLocalLevel() < feature.Level2
-	if err != nil || refusal != nil || isSmall && !isLevel1 {
+	if err != nil || refusal != nil || isSmall {
 		return refusal, err
 	}
 	result, err := s.simulateCommit(command)

@@ -2,11 +2,9 @@ package blockio
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -42,13 +40,12 @@ func (c *Client) newVerification(family block.FamilyID, visible block.Range) *do
 	}
 }
 
-// VerifyIndexedRange is VerifyRange from a server's index, so it misses damage that no read or scrub has found. A
-// server that runs v0.1.0 is assumed to have the block.
+// VerifyIndexedRange is VerifyRange from a server's index, so it misses damage that no read or scrub has found.
 func (c *Client) VerifyIndexedRange(ctx context.Context, family block.FamilyID, visible block.Range) error {
 	check := c.newVerification(family, visible)
 	check.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
 		_, err := protocol.DeriveRanges.Call(ctx, c.caller, address, request)
-		return ignoreUnsupported(err)
+		return err
 	}
 	return check.runQuery(ctx)
 }
@@ -56,14 +53,7 @@ func (c *Client) VerifyIndexedRange(ctx context.Context, family block.FamilyID, 
 // ListDamagedPartitions returns the sorted partitions that may have lost a block, by the servers' last heartbeats.
 func (c *Client) ListDamagedPartitions(ctx context.Context) ([]uint32, error) {
 	response, err := catalogclient.Call(ctx, c.writable.catalog, protocol.ListDamagedPartitions, &protocol.Empty{})
-	return response.GetPartitions(), ignoreUnsupported(err)
-}
-
-func ignoreUnsupported(err error) error {
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		return nil
-	}
-	return err
+	return response.GetPartitions(), err
 }
 
 // DeriveRanges has a server narrow and join selection.Ranges into one Range for each of selection.Spans. The server

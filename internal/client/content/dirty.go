@@ -10,8 +10,8 @@ import (
 // that the draft has at its index.
 type dirtyBlock struct {
 	index uint64
-	// storage is charged to the write budget. It holds the positions from origin on. Below feature.Level2 those are all
-	// that are within the file. While the block is swapped, storage is nil and area has its bytes.
+	// storage is charged to the write budget. It holds the positions from origin on.
+	// While the block is swapped, storage is nil and area has its bytes.
 	storage *buffer.Buffer
 	origin  int
 	area    swapArea

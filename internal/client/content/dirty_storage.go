@@ -32,9 +32,6 @@ func (b *writeBuffer) modifyBlock(
 	ctx context.Context, index uint64, positions Extent, fileSize int64, modify func(*dirtyBlock),
 ) error {
 	maxCapacity := min(b.base.BlockSize, roundCapacity(fileSize))
-	if !b.draft.allowsSlices() {
-		positions = Extent{0, int64(maxCapacity)}
-	}
 	sealedLimit := min(maxSealedBlocks, maxSealedSize/b.base.BlockSize)
 	var storage *buffer.Buffer
 	for {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -55,7 +54,6 @@ func (s *draftState) listChanges() []tree.Entry {
 type draft struct {
 	client *Client
 	upload *blockio.Upload
-	level  feature.Level
 	// geometry supplies the family, the block size and the fanout.
 	geometry tree.Root
 	// uploadedBytes is the length of the data blocks and nodes that have been put.
@@ -67,15 +65,12 @@ type draft struct {
 	compactedIndexes []uint64
 }
 
-func (c *Client) newDraft(upload *blockio.Upload, base tree.Tree, level feature.Level) *draft {
+func (c *Client) newDraft(upload *blockio.Upload, base tree.Tree) *draft {
 	return &draft{
-		client: c, upload: upload, level: level, geometry: base.Root,
+		client: c, upload: upload, geometry: base.Root,
 		state: draftState{stored: base, keepCount: tree.KeepAll, changes: map[uint64]tree.Slot{}},
 	}
 }
-
-// allowsSlices reports whether an edit may leave more than a hole or one whole block.
-func (d *draft) allowsSlices() bool { return d.level >= feature.Level2 }
 
 func (d *draft) lookupSlot(ctx context.Context, index uint64) (tree.Slot, error) {
 	d.mutex.Lock()

@@ -17,7 +17,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/relay"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
@@ -43,7 +42,7 @@ func (f farm) measure(t *testing.T) (result farmResult) {
 		options.RelayCacheSize, options.ListRelays = f.relayCacheSize, func() []string { return addresses }
 		return blockserver.New(options)
 	}}
-	runOnRandomPartitions(t, options, f.serverCount, feature.Level2, func(t *testing.T, h *harness) {
+	runOnRandomPartitions(t, options, f.serverCount, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, f.blockCount)
 		h.cluster.LimitBandwidth(25e9, 10e9, 200*time.Microsecond)
 		var err error
@@ -102,7 +101,7 @@ func TestFarmSharesDiskReads(t *testing.T) {
 }
 
 func TestNewReaderRequestsTheRoutesOfALeafTogether(t *testing.T) {
-	runOnHardDisks(t, 12, feature.Level2, func(t *testing.T, h *harness) {
+	runOnHardDisks(t, 12, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, 24)
 		var requestCount atomic.Int64
 		h.cluster.SetInterceptor(func(

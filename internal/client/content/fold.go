@@ -10,7 +10,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -34,8 +33,8 @@ type Fold struct {
 }
 
 // NewFold starts from the file's current version. The caller closes the Fold.
-func (c *Client) NewFold(upload *blockio.Upload, current *protocol.Root, level feature.Level) (*Fold, error) {
-	writer, err := c.NewWriter(upload, current, level)
+func (c *Client) NewFold(upload *blockio.Upload, current *protocol.Root) (*Fold, error) {
+	writer, err := c.NewWriter(upload, current)
 	if err != nil {
 		return nil, err
 	}
@@ -93,7 +92,7 @@ func (f *Fold) Apply(
 	case !IsMismatch(err) || growth < 0:
 	case isSmallAppend(patch):
 		return growth, f.moveAppend(ctx, patch)
-	case isAppend(patch) && f.draft.allowsSlices() &&
+	case isAppend(patch) &&
 		// An append lists each of its blocks, which bounds the work.
 		f.current.CountBlocks(int64(patch.Size-patch.MinimumSize)) <= uint64(len(changes)):
 		return growth, f.moveLargeAppend(ctx, patch, changes)
@@ -169,7 +168,7 @@ func (f *Fold) checkSlot(ctx context.Context, index uint64, expected tree.Slot) 
 	}
 	code := errcode.Conflict
 	mayBeEqual := index < f.firstMovedIndex && (actual.IsSliced() || actual.Pointer.Digest == expected.Pointer.Digest)
-	if f.draft.allowsSlices() && (expected.IsSliced() || mayBeEqual) {
+	if expected.IsSliced() || mayBeEqual {
 		code = errcode.StalePatch
 	}
 	return code.Errorf("the block at offset %d has changed since the base version", f.current.GetOffset(index))
@@ -248,13 +247,6 @@ func (f *Fold) decodeChange(
 	case int64(slot.GetLength()) > min(int64(base.BlockSize), int64(patch.Size)-base.GetOffset(message.Index)):
 		return change, errcode.InvalidArgument.Errorf(
 			"patch block with index=%d length=%d does not fit in size=%d", message.Index, slot.GetLength(), patch.Size)
-	case slot.IsSliced() || f.draft.allowsSlices():
-		return change, f.draft.level.Require(feature.Level2, "a slot with slices")
-	}
-	// A client below feature.Level2 does not know errcode.StalePatch, and never moves a block.
-	if id, ok := findUnprotectedBlock(patch, change); ok {
-		return change, errcode.InvalidArgument.Errorf("patch of transaction %d references block %s",
-			patch.Attempt.GetTransaction(), id)
 	}
 	return change, nil
 }

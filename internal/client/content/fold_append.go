@@ -125,10 +125,7 @@ func (f *Fold) listRacingAppends(patches []*protocol.MergeRequest) (racing []*pr
 	isResized, size := false, 0
 	for _, patch := range patches {
 		if isSmallAppend(patch) && (isResized || int64(patch.MinimumSize) < f.current.Size) {
-			if size += int(patch.Size - patch.MinimumSize); !f.draft.allowsSlices() {
-				size += f.current.BlockSize
-			}
-			if size < FoldCacheSize/2 {
+			if size += int(patch.Size - patch.MinimumSize); size < FoldCacheSize/2 {
 				racing = append(racing, patch)
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -29,7 +28,7 @@ func (h *harness) openMutatedWriter(base *protocol.Root, mutations []mutation) *
 }
 
 func (h *harness) openFold(current *protocol.Root) *Fold {
-	fold, err := h.NewFold(h.beginUpload(), current, h.level)
+	fold, err := h.NewFold(h.beginUpload(), current)
 	require.NoError(h.t, err)
 	return fold
 }
@@ -41,25 +40,16 @@ func applyPlainMerge(fold *Fold, base *protocol.Root, patch *protocol.MergeReque
 	return err
 }
 
-// Both patches have the same base. The first is either in the same fold or already committed.
-func TestFoldDetectsConflicts(t *testing.T) { runAtEachLevel(t, testFoldDetectsConflicts) }
-
-func runAtEachLevel(t *testing.T, test func(*testing.T, *harness)) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		h := newHarness(t, defaultMemoryLimits)
-		h.level = level
-		test(t, h)
-	}
-}
-
-// requireFoldError accepts that a Fold leaves a conflict for the client to find, if slots can have slices.
+// requireFoldError accepts that a Fold leaves a conflict for the client to find.
 func (h *harness) requireFoldError(err, expected error, name string) {
-	if h.level < feature.Level2 || !errors.Is(expected, errcode.Conflict) || !errors.Is(err, errcode.StalePatch) {
+	if !errors.Is(expected, errcode.Conflict) || !errors.Is(err, errcode.StalePatch) {
 		require.ErrorIs(h.t, err, expected, name)
 	}
 }
 
-func testFoldDetectsConflicts(t *testing.T, h *harness) {
+// Both patches have the same base. The first is either in the same fold or already committed.
+func TestFoldDetectsConflicts(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
 	const size = 8 * testBlockSize
 	content := h.generateBytes(size)
 	clear(content[6*testBlockSize : 7*testBlockSize])
@@ -120,9 +110,8 @@ func TestFoldRefusesPatchOfAnotherFamily(t *testing.T) {
 	require.ErrorIs(t, applyPlainMerge(fold, base, h.createPatch(base, mutation{0, []byte{1}})), errcode.Conflict)
 }
 
-func TestFoldRefusesMalformedPatch(t *testing.T) { runAtEachLevel(t, testFoldRefusesMalformedPatch) }
-
-func testFoldRefusesMalformedPatch(t *testing.T, h *harness) {
+func TestFoldRefusesMalformedPatch(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
 	base := h.createFile(h.generateBytes(4 * testBlockSize))
 	valid := h.createPatch(base, mutation{0, h.generateBytes(2 * testBlockSize)})
 	fold := h.openFold(base)
@@ -140,7 +129,7 @@ func testFoldRefusesMalformedPatch(t *testing.T, h *harness) {
 		patch := proto.CloneOf(valid)
 		damagePatch(patch)
 		expected := errcode.InvalidArgument
-		if h.level >= feature.Level2 && !proto.Equal(patch.Attempt, valid.Attempt) {
+		if !proto.Equal(patch.Attempt, valid.Attempt) {
 			expected = errcode.StalePatch
 		}
 		require.ErrorIs(t, applyPlainMerge(fold, base, patch), expected, name)
@@ -148,17 +137,12 @@ func testFoldRefusesMalformedPatch(t *testing.T, h *harness) {
 	require.NoError(t, applyPlainMerge(fold, base, valid))
 }
 
-func TestFoldMovesOnlyPureAppends(t *testing.T) { runAtEachLevel(t, testFoldMovesAppends) }
-
-func testFoldMovesAppends(t *testing.T, h *harness) {
+func TestFoldMovesOnlyPureAppends(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
 	const size = testBlockSize + 100
 	content, first, second := h.generateBytes(size), h.generateBytes(50), h.generateBytes(2*testBlockSize)
 	base := h.createFile(content)
 	unreadable, large := h.createPatch(base, mutation{size, first}), h.generateBytes(maxMovedSize+1)
-	moved, largeError := large, error(nil)
-	if h.level == feature.Level1 {
-		moved, largeError = nil, errcode.Conflict
-	}
 	h.collectGarbage(base, 0)
 	fold := h.openFold(h.patchFile(base, first, size))
 	for _, test := range []struct {
@@ -168,7 +152,7 @@ func testFoldMovesAppends(t *testing.T, h *harness) {
 	}{
 		{"unreadable append", unreadable, errcode.Corrupt},
 		{"append", h.createPatch(base, mutation{size, second[:9]}, mutation{size + 9, second[9:]}), nil},
-		{"large append", h.createPatch(base, mutation{size, large}), largeError},
+		{"large append", h.createPatch(base, mutation{size, large}), nil},
 		{"write past the end", h.createPatch(base, mutation{size + 1, first}), errcode.Conflict},
 		{"append with a gap", h.createPatch(base, mutation{size, first}, mutation{2 * size, first}), errcode.Conflict},
 		{"write and append", h.createPatch(base, mutation{0, first}, mutation{size, first}), errcode.Conflict},
@@ -181,7 +165,7 @@ func testFoldMovesAppends(t *testing.T, h *harness) {
 	}
 	root, err := fold.Flush(ctx)
 	require.NoError(t, err)
-	h.requireContent(slices.Concat(first, content[len(first):], first, second, moved), root)
+	h.requireContent(slices.Concat(first, content[len(first):], first, second, large), root)
 }
 
 func TestLargeAppendMovesWithoutACopy(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
@@ -27,7 +26,6 @@ type harness struct {
 	t               require.TestingT
 	cluster         *blocklayer.Cluster
 	random          *rand.ChaCha8
-	level           feature.Level
 	lastTransaction block.TransactionID
 	// shiftCount counts the calls of showBase and drawSave.
 	shiftCount int
@@ -41,7 +39,7 @@ type testingT interface {
 func newHarness(t testingT, limits memoryLimits) *harness {
 	cluster := blocklayer.Start(t, 6)
 	client := newClientWithLimits(sched.System, cluster.NewClient(blockio.Options{}), limits)
-	return &harness{Client: client, t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{}), level: feature.Level2}
+	return &harness{Client: client, t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
 }
 
 // generateBytes returns random bytes, none of which is zero.
@@ -65,7 +63,7 @@ func (h *harness) newEmptyRoot(blockSize, fanout int) *protocol.Root {
 }
 
 func (h *harness) openWriter(base *protocol.Root) *Writer {
-	writer, err := h.NewWriter(h.beginUpload(), base, h.level)
+	writer, err := h.NewWriter(h.beginUpload(), base)
 	require.NoError(h.t, err)
 	return writer
 }

@@ -88,13 +88,13 @@ func (l *downlink) StartTransferTimer(address string) func() time.Duration {
 	return func() time.Duration { return getTotal() - initial }
 }
 
-func runOnHardDisks(t *testing.T, diskCount int, level feature.Level, test func(*testing.T, *harness)) {
-	runOnRandomPartitions(t, blocklayer.Options{HasHardDisks: true}, diskCount, level, test)
+func runOnHardDisks(t *testing.T, diskCount int, test func(*testing.T, *harness)) {
+	runOnRandomPartitions(t, blocklayer.Options{HasHardDisks: true}, diskCount, test)
 }
 
 // runOnRandomPartitions runs test on partitions with random members, 32 for each disk.
 func runOnRandomPartitions(
-	t *testing.T, options blocklayer.Options, diskCount int, level feature.Level, test func(*testing.T, *harness),
+	t *testing.T, options blocklayer.Options, diskCount int, test func(*testing.T, *harness),
 ) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := blocklayer.New(options)
@@ -103,7 +103,7 @@ func runOnRandomPartitions(
 		for range diskCount {
 			server := cluster.AddServer(storetest.NewUncrashableDisk(), 0)
 			server.Start()
-			require.NoError(t, server.Store.RaiseLevel(level))
+			require.NoError(t, server.Store.RaiseLevel(feature.SupportedLevel))
 		}
 		for range diskCount * 32 / block.ReplicaCount {
 			order := rand.New(h.random).Perm(diskCount)
@@ -133,7 +133,7 @@ func (h *harness) measureScan(client *Client, geometry tree.Root, slots []tree.S
 }
 
 func TestSlowLinkCausesNoDuplicateDownload(t *testing.T) {
-	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
+	runOnHardDisks(t, 6, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, 10)
 		client, link := h.connectOverLink(10e6, 50*time.Millisecond)
 		h.measureScan(client, file.Root, file.repeatBlocks(10))
@@ -142,7 +142,7 @@ func TestSlowLinkCausesNoDuplicateDownload(t *testing.T) {
 }
 
 func TestConcurrentReadsUseEveryReplica(t *testing.T) {
-	runOnHardDisks(t, 3, feature.Level2, func(t *testing.T, h *harness) {
+	runOnHardDisks(t, 3, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, 1)
 		group := sched.NewGroup(sched.System, 0)
 		var expected []int64

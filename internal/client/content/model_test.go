@@ -14,7 +14,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
@@ -63,7 +62,7 @@ func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation
 	kinds := []string{"write", "write", "write", "append", "zeros", "unchanged", "truncate", "shift", "punch"}
 	switch rapid.SampledFrom(kinds).Draw(t, "kind") {
 	case "shift":
-		if source := drawOffset(t, 20); source < len(base) && writer.buffer.draft.allowsSlices() {
+		if source := drawOffset(t, 20); source < len(base) {
 			m.content = base[source:min(len(base), source+length)]
 			h.showBase(writer, m, int64(source))
 			return m
@@ -174,7 +173,6 @@ func checkProperty(t *testing.T, property func(*rapid.T, *harness)) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			limits := rapid.SampledFrom([]memoryLimits{defaultMemoryLimits, tinyLimits}).Draw(t, "limits")
 			h := newHarness(t, limits)
-			h.level = rapid.SampledFrom([]feature.Level{feature.Level2, feature.Level2, feature.Level1}).Draw(t, "level")
 			defer func() {
 				h.blocks.Close()
 				time.Sleep(time.Minute)

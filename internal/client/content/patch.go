@@ -86,8 +86,7 @@ func (w *Writer) IsMovableAppend(ctx context.Context) bool {
 	}
 	defer w.lock.Release()
 	length := w.Size() - w.buffer.base.Size
-	hasMovableLength := length <= maxMovedSize || w.buffer.draft.allowsSlices()
-	return length > 0 && hasMovableLength && !w.isFragmented && w.isEligibleForGrowth()
+	return length > 0 && !w.isFragmented && w.isEligibleForGrowth()
 }
 
 // isEligibleForGrowth reports whether the patch truncates nothing, and either keeps the size or only appends.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -34,7 +33,7 @@ func TestFarmRates(t *testing.T) {
 // TestReadRates is a benchmark in virtual time, which package synctest offers only to tests. It needs 3 GB.
 func TestReadRates(t *testing.T) {
 	const roundTrip = 200 * time.Microsecond
-	runOnHardDisks(t, 36, feature.Level2, func(t *testing.T, h *harness) {
+	runOnHardDisks(t, 36, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, 80)
 		for _, slotCount := range []int{256, 1024} {
 			client, _ := h.connectOverLink(10e9, roundTrip)
@@ -42,7 +41,7 @@ func TestReadRates(t *testing.T) {
 			t.Logf("36 disks, 10 Gbit/s, %d MiB: %.0f MB/s", 4*slotCount, rate)
 		}
 	})
-	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
+	runOnHardDisks(t, 6, func(t *testing.T, h *harness) {
 		file := h.storeFile(studioBlockSize, 64)
 		for _, link := range []struct {
 			bitsPerSecond float64
@@ -58,18 +57,15 @@ func TestReadRates(t *testing.T) {
 			t.Logf("6 disks, 10 Gbit/s, %d blocks in each slot: %.0f MB/s", patchCount+1, rate)
 		}
 	})
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		runOnHardDisks(t, 6, level, func(t *testing.T, h *harness) {
-			t.Logf("6 disks, level %d: %.0f scattered reads/s", level, h.measureScatteredReads(h.storeFile(studioBlockSize, 64)))
-		})
-	}
+	runOnHardDisks(t, 6, func(t *testing.T, h *harness) {
+		t.Logf("6 disks: %.0f scattered reads/s", h.measureScatteredReads(h.storeFile(studioBlockSize, 64)))
+	})
 }
 
 // TestAgedReadRates reads a file that the production writer has patched at random offsets.
 func TestAgedReadRates(t *testing.T) {
 	const slotCount, patchLength, patchesPerCommit = 64, 16 << 10, 4
-	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
-		h.level = feature.Level2
+	runOnHardDisks(t, 6, func(t *testing.T, h *harness) {
 		file, random := h.storeFile(studioBlockSize, slotCount), rand.New(h.random)
 		root, initial := file.Encode(), h.blocks.Statistics()
 		for patchesPerSlot := range 9 {

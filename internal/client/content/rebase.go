@@ -73,7 +73,7 @@ func (w *Writer) buildRebased(
 		return nil, err
 	}
 	defer w.lock.Release()
-	target, err := w.buffer.client.NewWriter(w.buffer.draft.upload, base, w.buffer.draft.level)
+	target, err := w.buffer.client.NewWriter(w.buffer.draft.upload, base)
 	if err != nil {
 		return nil, err
 	}
@@ -138,8 +138,7 @@ func (w *Writer) replayWrites(ctx context.Context, target *Writer, written exten
 // transferSlot returns the edit that shows the written extents of one slot in target, or nil if none may.
 func (w *Writer) transferSlot(ctx context.Context, target *Writer, index uint64, extents []Extent) (*slotEdit, error) {
 	from, to := w.buffer.draft, target.buffer.draft
-	isWhole := extents[0].Length == int64(from.geometry.BlockSize)
-	if from.geometry.BlockSize != to.geometry.BlockSize || !isWhole && !to.allowsSlices() {
+	if from.geometry.BlockSize != to.geometry.BlockSize {
 		return nil, nil
 	}
 	source, sourceError := from.lookupSlot(ctx, index)

@@ -10,7 +10,7 @@ func (b *writeBuffer) needsComparison(dirty *dirtyBlock) bool {
 
 // enableComparison records a truncation to size. It requires the mutex.
 func (b *writeBuffer) enableComparison(size int64) {
-	if size >= b.base.Size || b.base.Pointer.IsHole() || !b.draft.allowsSlices() {
+	if size >= b.base.Size || b.base.Pointer.IsHole() {
 		return
 	}
 	index, _ := b.base.SplitOffset(size)

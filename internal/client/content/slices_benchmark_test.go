@@ -1,7 +1,6 @@
 package content
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 
@@ -9,7 +8,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -30,38 +28,33 @@ func (h *harness) writeExtents(base *protocol.Root, extents ...Extent) *protocol
 // moves. Its results do not depend on the machine: run it with -benchtime 1000x.
 func BenchmarkAgedFile(b *testing.B) {
 	const blockSize, size = 128 << 10, tree.DefaultFanout * 128 << 10
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		b.Run(fmt.Sprint("level=", level), func(b *testing.B) {
-			h, random := newHarness(b, defaultMemoryLimits), rand.New(rand.NewPCG(1, 1))
-			h.level = level
-			root := h.writeExtents(h.newEmptyRoot(blockSize, tree.DefaultFanout), Extent{0, size})
-			publishPatch := func() {
-				extents := make([]Extent, 1+random.IntN(6))
-				for i := range extents {
-					length := 1 + random.Int64N(2*blockSize/7)
-					extents[i] = Extent{random.Int64N(size - length + 1), length}
-				}
-				if root = h.writeExtents(root, extents...); h.lastTransaction%100 == 0 {
-					h.collectGarbage(root, 0)
-				}
-			}
-			for range 2 * tree.DefaultFanout {
-				publishPatch()
-			}
-			before := h.blocks.Statistics()
-			for b.Loop() {
-				publishPatch()
-			}
-			after, seekCount := h.blocks.Statistics(), 0
-			for entry, err := range h.openReader(root).tree.Entries(ctx, 0) {
-				require.NoError(b, err)
-				seekCount += len(tree.GroupByBlock(entry.Slot.ListSlices()))
-			}
-			b.ReportMetric(float64(after.UploadedBytes-before.UploadedBytes)/blockSize/float64(b.N), "uploaded_blocks/op")
-			b.ReportMetric(float64(after.DownloadedBytes-before.DownloadedBytes)/blockSize/float64(b.N), "downloaded_blocks/op")
-			b.ReportMetric(float64(seekCount)/tree.DefaultFanout, "blocks/slot")
-		})
+	h, random := newHarness(b, defaultMemoryLimits), rand.New(rand.NewPCG(1, 1))
+	root := h.writeExtents(h.newEmptyRoot(blockSize, tree.DefaultFanout), Extent{0, size})
+	publishPatch := func() {
+		extents := make([]Extent, 1+random.IntN(6))
+		for i := range extents {
+			length := 1 + random.Int64N(2*blockSize/7)
+			extents[i] = Extent{random.Int64N(size - length + 1), length}
+		}
+		if root = h.writeExtents(root, extents...); h.lastTransaction%100 == 0 {
+			h.collectGarbage(root, 0)
+		}
 	}
+	for range 2 * tree.DefaultFanout {
+		publishPatch()
+	}
+	before := h.blocks.Statistics()
+	for b.Loop() {
+		publishPatch()
+	}
+	after, seekCount := h.blocks.Statistics(), 0
+	for entry, err := range h.openReader(root).tree.Entries(ctx, 0) {
+		require.NoError(b, err)
+		seekCount += len(tree.GroupByBlock(entry.Slot.ListSlices()))
+	}
+	b.ReportMetric(float64(after.UploadedBytes-before.UploadedBytes)/blockSize/float64(b.N), "uploaded_blocks/op")
+	b.ReportMetric(float64(after.DownloadedBytes-before.DownloadedBytes)/blockSize/float64(b.N), "downloaded_blocks/op")
+	b.ReportMetric(float64(seekCount)/tree.DefaultFanout, "blocks/slot")
 }
 
 // BenchmarkTinyPatch writes 100 bytes at a time to the last block of a full leaf, each time from a client with empty

@@ -11,7 +11,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -77,15 +76,6 @@ func TestPatchOfManyBlocksIsOnePutWithoutGets(t *testing.T) {
 		require.EqualValues(t, 1, traffic.PutCount)
 		require.Zero(t, traffic.GetCount)
 	})
-}
-
-func TestLevel1WritesAndFoldsNoSlice(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	base := h.createVersion(2)
-	sliced := h.createPatch(base.root, mutation{5, []byte{2}})
-	h.level = feature.Level1
-	require.False(t, h.lookupSlot(h.patchVersion(base, 5, 1), 0).IsSliced())
-	require.ErrorIs(t, applyPlainMerge(h.openFold(base.root), base.root, sliced), errcode.UnsupportedVersion)
 }
 
 // After the shift, two slots show each block. The patch then overwrites four bytes in one of them.

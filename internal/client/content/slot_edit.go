@@ -51,8 +51,6 @@ func appendClipped(output, pieces []piece, start, end uint32) []piece {
 }
 
 // slotEdit is the next content of one slot. Its methods do no I/O. draft.putEdits or draft.writeNodes consumes it.
-//
-// Below feature.Level2 the result must be a hole or one whole block.
 type slotEdit struct {
 	index uint64
 	// pieces are sorted by position and do not overlap. The bytes between them are zeros.

@@ -134,7 +134,7 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (*slo
 	if len(edit.pieces) > 0 && len(dirty.matches) > 0 {
 		return edit, b.reuseMatches(ctx, dirty, edit)
 	}
-	if len(edit.pieces) == 0 || b.draft.allowsSlices() && edit.gainsFromSlices() {
+	if len(edit.pieces) == 0 || edit.gainsFromSlices() {
 		return edit, nil
 	}
 	if dirty.origin > 0 {

@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -75,10 +74,10 @@ type writeBuffer struct {
 	err error
 }
 
-func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree, level feature.Level) *writeBuffer {
+func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree) *writeBuffer {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &writeBuffer{
-		client: client, base: base, draft: client.newDraft(upload, base, level),
+		client: client, base: base, draft: client.newDraft(upload, base),
 		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(),
 		blocks: map[uint64]*dirtyBlock{}, swapped: map[uint64]*dirtyBlock{},
 	}
@@ -94,11 +93,7 @@ func (b *writeBuffer) getBatchLength() int {
 func (b *writeBuffer) isSmallCommit(blocks []*dirtyBlock) bool {
 	size := 0
 	for _, dirty := range blocks {
-		if b.draft.allowsSlices() {
-			size += dirty.countWrittenBytes()
-		} else {
-			size += b.base.BlockSize
-		}
+		size += dirty.countWrittenBytes()
 	}
 	return size <= max(b.getBatchLength()*b.base.BlockSize, smallCommitSize)
 }

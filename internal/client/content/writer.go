@@ -12,7 +12,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -51,12 +50,12 @@ type Writer struct {
 
 // NewWriter returns a Writer with the content of base. For a new file, base is an empty root of a new family. It does
 // no I/O. The caller keeps the base version from being purged until it closes the Writer.
-func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root, level feature.Level) (*Writer, error) {
+func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer, error) {
 	version, err := c.openTree(base)
 	if err != nil {
 		return nil, err
 	}
-	blocks := newWriteBuffer(c, upload, version, level)
+	blocks := newWriteBuffer(c, upload, version)
 	writer := &Writer{
 		buffer:        blocks,
 		stream:        c.newStream(version.Root, blocks.draft.lookupSlot),

@@ -218,7 +218,7 @@ func TestFragmentedPatchCommitsButCannotBeReplayed(t *testing.T) {
 
 func TestWriterRefusesInvalidInput(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
-	_, err := h.NewWriter(h.beginUpload(), nil, h.level)
+	_, err := h.NewWriter(h.beginUpload(), nil)
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 
 	writer := h.openWriter(h.newEmptyRoot(testBlockSize, 4))

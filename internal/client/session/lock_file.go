@@ -3,7 +3,6 @@ package session
 import (
 	"cmp"
 	"context"
-	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
@@ -48,11 +47,6 @@ func (f *lockedFile) sendRanges(ctx context.Context, added *lockrange.Range) (*p
 			return &protocol.SetLocksResponse{}, err
 		}
 		response, err := catalogclient.Call(ctx, s.options.Catalog, protocol.SetLocks, request.SetLocksRequest)
-		if errors.Is(err, errcode.UnsupportedVersion) && (!added.GetIsExclusive() || added.Name != "") {
-			// This cluster grants no exclusive lock yet. The first report after its upgrade carries the shared ones.
-			// A leader of v0.2.0 or earlier then locks no name either, and files must still be created.
-			response, err = &protocol.SetLocksResponse{}, nil
-		}
 		if f.recordResponse(request, response) || err != nil {
 			return response, f.table.observeError(err)
 		}

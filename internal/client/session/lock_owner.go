@@ -83,9 +83,6 @@ func (o *LockOwner) FindConflict(ctx context.Context, requested *lockrange.Range
 		conflict, err = file.testRange(ctx, tested, false)
 		return err
 	})
-	if errors.Is(err, errcode.UnsupportedVersion) && !requested.IsExclusive {
-		err = nil
-	}
 	return conflict, err
 }
 

@@ -12,13 +12,12 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
-// defaultReportInterval applies until the catalog has sent an interval, which it does not below feature.Level2.
+// defaultReportInterval applies until the catalog has sent an interval.
 const defaultReportInterval = 2 * time.Second
 
 // lockTable holds the locks of one lease, and keeps the catalog's copy of them current. Session.mutex guards it.
@@ -69,10 +68,10 @@ func (t *lockTable) runReports() {
 			return
 		}
 		err := t.sendReport(s.ctx)
-		if err == nil || errors.Is(err, errcode.UnsupportedVersion) {
+		if err == nil {
 			err = t.resendFiles(s.ctx)
 		}
-		if err != nil && s.ctx.Err() == nil && !errors.Is(err, errcode.UnsupportedVersion) {
+		if err != nil && s.ctx.Err() == nil {
 			s.options.Logger.Warn("locks were not reported", "lease", t.lease.id, "error", err)
 		}
 	}
@@ -171,10 +170,6 @@ func (t *lockTable) observeError(err error) error {
 	if errors.Is(err, errcode.LeaseExpired) {
 		t.session.dropLease(t.lease)
 		t.session.renewEarly.Notify()
-	}
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		// A v0.1.0 node only says that it has no such method.
-		return feature.Level1.Require(feature.Level2, "an exclusive lock")
 	}
 	return err
 }

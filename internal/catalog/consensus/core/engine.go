@@ -140,8 +140,8 @@ func (n *Engine) checkDisk(contents raftlog.Contents, isComplete, isStale bool) 
 		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
 	case n.state.RaftID == 0:
 		n.beginRecovery("the log is empty", true)
-	case !n.fence.isFinalized() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
-		n.fence.level = feature.Level2
+	case n.fence.level < feature.MinLevel && len(storage.getCommittedMembership().GetWitnesses()) > 0:
+		n.fence.level = feature.MinLevel
 		n.beginRecovery("the disk lacks its generations", true)
 	case contents.Freshness == raftlog.Stale && !isStale && storage.isNewlyRestored():
 		n.beginRecovery("the restart marker predates the restore", false)

@@ -35,9 +35,6 @@ type heldEnvelope struct {
 	envelope Envelope
 }
 
-// isFinalized reports whether a membership may list witnesses and leaving members, which v0.1.0 would drop.
-func (f *fence) isFinalized() bool { return f.level >= feature.Level2 }
-
 // sendEnvelope sends the envelope once the generations in its header are durable.
 func (f *fence) sendEnvelope(address string, envelope Envelope) {
 	if f.pendingSaveCount == 0 {
@@ -84,7 +81,7 @@ func (f *fence) drawGeneration(minEra uint64) {
 	f.saveState()
 }
 
-// raiseLevel restarts a recovery that began under the rules of a lower level.
+// raiseLevel restarts a recovery, whose replies were admitted at a lower level.
 func (f *fence) raiseLevel(level feature.Level) {
 	if level <= f.level {
 		return
@@ -99,18 +96,14 @@ func (f *fence) raiseLevel(level feature.Level) {
 
 // admitHeader merges the sender's generations, and reports whether both the sender and this replica are current.
 func (f *fence) admitHeader(header *consensuspb.Header) bool {
-	if header.FeatureLevel == nil {
-		// A replaced machine that runs v0.1.0 cannot be told from a current one that has gone back to that release.
-		return !f.isFinalized()
-	}
 	level, received := feature.Decode(header.GetFeatureLevel()), consensuspb.Generations(header.Generations)
 	address := f.engine.config.Address
 	f.raiseLevel(level)
 	isOutdated := f.generations.Find(address).IsBelow(received.Find(address))
 	isSenderCurrent := level == f.level &&
 		!received.Find(header.FromAddress).IsBelow(f.generations.Find(header.FromAddress))
-	// v0.1.0 recovers a disk without drawing a generation, so a missing one does not prove that the disk is old.
-	isKnownStale := f.isStale || f.isFinalized() || f.generations.Find(address) != nil
+	// v0.1.0 recovered a disk without drawing a generation, so a missing one does not prove that a migrated disk is old.
+	isKnownStale := f.isStale || f.level >= feature.MinLevel || f.generations.Find(address) != nil
 	var isRaised bool
 	switch f.generations, isRaised = f.generations.Merge(received...); {
 	case isOutdated:

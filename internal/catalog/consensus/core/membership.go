@@ -1,9 +1,7 @@
 package core
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -30,7 +28,7 @@ func (n *Engine) AddMember(name, address string, complete func(error)) {
 
 func (c *membershipChanger) addMember(name, address string, complete func(error)) {
 	n := c.engine
-	err := cmp.Or(c.checkMembershipChange(), c.checkReleases())
+	err := c.checkMembershipChange()
 	membership := n.storage.membership
 	existing := membership.Find(func(member *consensuspb.Member) bool {
 		return member.Name == name || member.Address == address
@@ -58,7 +56,7 @@ func (n *Engine) RemoveMember(name string, complete func(error)) {
 
 func (c *membershipChanger) removeMember(name string, complete func(error)) {
 	n := c.engine
-	if err := cmp.Or(c.checkMembershipChange(), c.checkReleases()); err != nil {
+	if err := c.checkMembershipChange(); err != nil {
 		complete(err)
 		return
 	}
@@ -72,7 +70,7 @@ func (c *membershipChanger) removeMember(name string, complete func(error)) {
 		// A leader that removed itself could keep the longest log, and deny its vote to a replica that still needs it.
 		n.TransferLeadership()
 		complete(errcode.Unavailable.Errorf("catalog leader %s is transferring leadership before its removal", name))
-	case member.IsVoter() && n.fence.isFinalized():
+	case member.IsVoter():
 		c.demoteMember(member, complete)
 	default:
 		c.proposeMember(raftpb.ConfChangeRemoveNode, member, nil, complete)
@@ -129,26 +127,6 @@ func (c *membershipChanger) checkMembershipChange() error {
 	return n.witnesses.checkMajority()
 }
 
-// checkReleases refuses an operator's change that nodes of v0.1.0 would make unsafe. Such a replica counts forgotten
-// votes after its removal, and such a block server cannot tell old disks of the new members.
-func (c *membershipChanger) checkReleases() error {
-	n := c.engine
-	if n.fence.isFinalized() {
-		return nil
-	}
-	names := append(n.storage.membership.ListNames(func(member *consensuspb.Member) bool {
-		return !n.isSelf(member) && n.status.getHealth(member.Address) != nil &&
-			n.peers.getPeer(member.Address).isFirstRelease
-	}), listMissingServers(n.witnesses.servers, func(name string) bool {
-		return !n.witnesses.getProgress(name).isUnsupported
-	})...)
-	if len(names) == 0 {
-		return nil
-	}
-	return errcode.Conflict.Errorf("changing the catalog's replicas can lose commits while these nodes run v0.1.0: "+
-		"upgrade %s first", strings.Join(names, ", "))
-}
-
 // replaceRaftID serves a rejoin (R14). One entry removes the old ID and assigns the new, so any leader can continue.
 func (c *membershipChanger) replaceRaftID(address string, oldID, newID uint64) {
 	n := c.engine
@@ -186,7 +164,7 @@ func (c *membershipChanger) advanceMembership() {
 			c.proposeRole(member, consensuspb.Role_ROLE_VOTER, func(error) {})
 		}
 	}
-	if !n.fence.isFinalized() || c.checkMembershipChange() != nil {
+	if c.checkMembershipChange() != nil {
 		return
 	}
 	if witnesses := n.witnesses.planChange(); witnesses != nil {

@@ -40,9 +40,7 @@ type peer struct {
 	awaitedCommit uint64
 	// imageIndex is the end of the last image that the peer fetched, until it has caught up.
 	imageIndex uint64
-	// isFirstRelease is true if the last envelope came from v0.1.0.
-	isFirstRelease bool
-	health         peerHealth
+	health     peerHealth
 }
 
 // peerTable tracks the latest process at each other address, and exchanges envelopes with it.
@@ -114,7 +112,7 @@ func (n *Engine) Receive(envelope Envelope) {
 		n.peers.sendHeader(p, &consensuspb.Header{}) // It carries the higher generation.
 		return
 	}
-	p.upDeadline, p.isFirstRelease = n.env.Now()+upTimeout, envelope.Header.FeatureLevel == nil
+	p.upDeadline = n.env.Now() + upTimeout
 	switch content := envelope.Header.Content.(type) {
 	case *consensuspb.Header_Poll:
 		n.polls.handlePoll(p, content.Poll)

@@ -18,8 +18,6 @@ type pollRound struct {
 	replies       map[string]pollReply
 	witnesses     map[string]witnessReply
 	isCallPending map[string]bool
-	// hasAnswered has the names of witnesses, and those of the block servers of v0.1.0, which keep no record.
-	hasAnswered map[string]bool
 }
 
 type pollReply struct {
@@ -34,7 +32,7 @@ type witnessReply struct {
 
 func newPollRound(nonce uint64, now time.Duration) *pollRound {
 	return &pollRound{
-		nonce: nonce, startTime: now, hasAnswered: map[string]bool{},
+		nonce: nonce, startTime: now,
 		replies: map[string]pollReply{}, witnesses: map[string]witnessReply{}, isCallPending: map[string]bool{},
 	}
 }

@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -24,9 +23,6 @@ type recovery struct {
 	unusedRaftID uint64
 	// membership is the newest committed one that any replica or witness has reported.
 	membership *consensuspb.Membership
-	// mappedServers are those of this disk's cluster map, once isMapLoaded is true.
-	mappedServers []BlockServer
-	isMapLoaded   bool
 	// observedServers have sent a heartbeat to this replica.
 	observedServers      []BlockServer
 	round, previousRound *pollRound
@@ -53,26 +49,6 @@ func (n *Engine) enterRecovery(reason string) {
 		engine: n, reason: reason, startTime: n.env.Now(), unusedRaftID: n.drawID(),
 		membership: n.storage.getCommittedMembership(),
 	}
-	if n.recovery.usesClusterMap() {
-		n.recovery.loadClusterMap()
-	}
-}
-
-// usesClusterMap reports whether every block server is a witness, because no membership can list any yet.
-func (r *recovery) usesClusterMap() bool {
-	return !r.engine.fence.isFinalized() && len(r.membership.GetWitnesses()) == 0
-}
-
-func (r *recovery) loadClusterMap() {
-	var servers []BlockServer
-	r.engine.env.Submit(TransferQueue, Task{
-		Run: func() (err error) {
-			_, servers, err = r.engine.config.Cluster.ListBlockServers()
-			return err
-		},
-		// Without the map, the recovery waits for a running majority.
-		Complete: func(err error, _ time.Duration) { r.mappedServers, r.isMapLoaded = servers, err == nil },
-	})
 }
 
 // isActive is false once the recovery has ended or been replaced, after which its pending callbacks do nothing.
@@ -108,20 +84,15 @@ func (r *recovery) sendPolls() {
 		poll.OldRaftId, poll.NewRaftId = raftID, r.unusedRaftID
 	}
 	n.polls.sendPolls(r.membership, poll)
-	for _, server := range r.mappedServers {
-		if r.usesClusterMap() && !r.round.hasAnswered[server.Name] {
-			r.pollWitness(server.Name, server.Address)
-		}
-	}
 	for _, witness := range r.membership.GetWitnesses() {
-		r.pollWitness(witness.Name, witness.Address)
+		r.pollWitness(witness.Address)
 	}
 	for _, server := range r.observedServers {
-		r.pollWitness(server.Name, server.Address)
+		r.pollWitness(server.Address)
 	}
 }
 
-func (r *recovery) pollWitness(name, address string) {
+func (r *recovery) pollWitness(address string) {
 	round := r.round
 	if round.isCallPending[address] {
 		return
@@ -129,14 +100,11 @@ func (r *recovery) pollWitness(name, address string) {
 	round.isCallPending[address] = true
 	r.engine.env.CallWitness(address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, err error) {
 		delete(round.isCallPending, address)
-		if errors.Is(err, errcode.UnsupportedVersion) {
-			round.hasAnswered[name] = true
-		}
 		if err != nil || round != r.round || !r.acceptsReplies() {
 			return
 		}
 		if r.membership, err = r.membership.SelectNewest(state.Record); err == nil {
-			round.witnesses[state.Name], round.hasAnswered[state.Name] = witnessReply{state, address}, true
+			round.witnesses[state.Name] = witnessReply{state, address}
 			r.evaluateRound()
 		}
 	})
@@ -194,7 +162,6 @@ func (r *recovery) evaluateRound() {
 		if r.override != nil {
 			r.override.evaluateRound()
 		}
-	case r.awaitsUnknownMembers():
 	case r.hasStableReplies():
 		r.copyHighestLog(r.finishPoll)
 	default:

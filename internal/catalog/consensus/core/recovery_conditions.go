@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 )
@@ -12,34 +11,11 @@ import (
 const (
 	diskRemedy       = "start the catalog replicas on their current data directories"
 	trustDiskCommand = "cowstore catalog trust-disk "
-	// memberDiscoveryDelay is the time in which a running member reconnects to a restarted one and answers its poll.
-	memberDiscoveryDelay = time.Second
 )
 
 // findObstacle returns the first condition of R14 that the current round fails, or nil.
 func (r *recovery) findObstacle() *consensuspb.Obstacle {
-	obstacle := cmp.Or(r.checkReplies(), r.checkIntactMajority())
-	if r.usesClusterMap() && r.membership.HasQuorum(r.isRunningRaft) {
-		// One of them would know of a later membership. The block servers of an old disk's map may no longer exist.
-		return cmp.Or(obstacle, r.checkWitnessedEnd())
-	}
-	return cmp.Or(obstacle, r.checkWitnessQuorum(), r.checkWitnessedEnd(), r.checkClusterMap())
-}
-
-func (r *recovery) isRunningRaft(member *consensuspb.Member) bool {
-	if r.engine.isSelf(member) {
-		return false
-	}
-	health := r.engine.status.getHealth(member.Address)
-	return health != nil && !health.IsRecovering
-}
-
-// checkClusterMap keeps a disk that is known to be empty or old from choosing the witnesses.
-func (r *recovery) checkClusterMap() *consensuspb.Obstacle {
-	if !r.usesClusterMap() || r.isMapLoaded && !r.engine.fence.isStale {
-		return nil
-	}
-	return &consensuspb.Obstacle{Description: "until a majority of the voters have verified theirs", Remedy: diskRemedy}
+	return cmp.Or(r.checkReplies(), r.checkIntactMajority(), r.checkWitnessQuorum(), r.checkWitnessedEnd())
 }
 
 // checkReplies requires every member, because a silent one may be the only one that has a committed entry or knows of a
@@ -90,7 +66,7 @@ func (r *recovery) isIntact(member *consensuspb.Member) bool {
 		return !r.engine.fence.isStale
 	}
 	reply := r.round.replies[member.Address]
-	return !reply.GetIsStale() && reply.GetLastIndex() > 0 // v0.1.0 never sets IsStale.
+	return !reply.GetIsStale() && reply.GetLastIndex() > 0
 }
 
 // checkWitnessQuorum requires a block server that would know of a later membership.
@@ -98,10 +74,6 @@ func (r *recovery) checkWitnessQuorum() *consensuspb.Obstacle {
 	missing := r.membership.ListMissingWitnesses(func(name string) bool {
 		return r.round.witnesses[name].GetRecord() != nil
 	})
-	if r.usesClusterMap() {
-		// An empty one counts, because a leader of v0.1.0 sends no record.
-		missing = listMissingServers(r.mappedServers, func(name string) bool { return r.round.hasAnswered[name] })
-	}
 	command := trustDiskCommand + r.engine.config.Name + " --force"
 	switch names := strings.Join(missing, ", "); {
 	case len(missing) > 0:
@@ -109,7 +81,7 @@ func (r *recovery) checkWitnessQuorum() *consensuspb.Obstacle {
 			Description: "without a majority of its witnesses; these block servers are silent or empty: " + names,
 			Remedy:      "start " + names, OverrideCommand: command,
 		}
-	case len(r.round.hasAnswered) == 0:
+	case len(r.round.witnesses) == 0:
 		return &consensuspb.Obstacle{
 			Description: "without an answer from a block server", Remedy: "start a block server", OverrideCommand: command,
 		}
@@ -128,13 +100,6 @@ func (r *recovery) checkWitnessedEnd() *consensuspb.Obstacle {
 			"and the highest log ends at revision %d of term %d", witnessed.index, witnessed.term, end.index, end.term),
 		Remedy: diskRemedy,
 	}
-}
-
-// awaitsUnknownMembers delays a recovery that has no leader, and whose witnesses may have no record. Only the pings of
-// the members that were added later can then reveal an old disk.
-func (r *recovery) awaitsUnknownMembers() bool {
-	return r.usesClusterMap() && r.round.findLeader(0) == "" &&
-		r.engine.env.Now()-r.startTime < memberDiscoveryDelay
 }
 
 // hasStableReplies reports whether the same processes answered both rounds. They were then all running at one instant,

@@ -182,8 +182,7 @@ func (s *statusReporter) reportStatus(status *protocol.ClusterStatus) {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current,
 		})
-		// A replica of v0.1.0 reports only the silent names.
-		switch obstacle := cmp.Or(health.GetObstacle(), describeSilence(health.GetSilentNames())); {
+		switch obstacle := health.GetObstacle(); {
 		case health == nil:
 			addAlert("catalog_replica_down", "start it, or run: cowstore catalog remove "+name,
 				"catalog replica %s at %s does not answer", name, replica.Address)

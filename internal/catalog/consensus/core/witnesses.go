@@ -1,7 +1,6 @@
 package core
 
 import (
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -41,8 +40,6 @@ type witnessProgress struct {
 	state         *protocol.WitnessState
 	isCallPending bool
 	failureCount  int
-	// isUnsupported is true if the last call reached a block server of v0.1.0.
-	isUnsupported bool
 }
 
 func newWitnessTracker(engine *Engine) *witnessTracker {
@@ -98,9 +95,6 @@ func (t *witnessTracker) tick() {
 // listTargets returns the witnesses, and the other block servers that lack the membership: a disk from before the
 // first witness was listed may ask any of them.
 func (t *witnessTracker) listTargets() []BlockServer {
-	if !t.engine.fence.isFinalized() {
-		return t.servers
-	}
 	membership := t.engine.storage.membership
 	targets := slices.DeleteFunc(slices.Clone(t.servers), func(server BlockServer) bool {
 		return membership.FindWitness(server.Name) == nil && t.hasMembership(server.Name)
@@ -158,7 +152,6 @@ func (t *witnessTracker) callWitness(server BlockServer, request *protocol.SyncW
 	}
 	progress.isCallPending = true
 	n.env.CallWitness(server.Address, request, func(state *protocol.WitnessState, err error) {
-		progress.isUnsupported = errors.Is(err, errcode.UnsupportedVersion)
 		if progress.isCallPending = false; err != nil || state.Name != server.Name {
 			progress.failureCount++
 			return
@@ -174,7 +167,7 @@ func (t *witnessTracker) callWitness(server BlockServer, request *protocol.SyncW
 		// The replies of a large cluster's other servers are left to the periodic call.
 		membership := n.storage.membership
 		mayAllowChange := len(membership.Witnesses) < MaxWitnessCount || membership.FindWitness(server.Name) != nil
-		if t.isActive() && n.fence.isFinalized() && mayAllowChange {
+		if t.isActive() && mayAllowChange {
 			n.members.advanceMembership()
 		}
 	})
@@ -186,14 +179,6 @@ func (t *witnessTracker) checkMajority() error {
 	missing := t.engine.storage.membership.ListMissingWitnesses(func(name string) bool {
 		return t.hasMembership(name) || t.getProgress(name).failureCount > 0 && t.findServer(name) == nil
 	})
-	if !t.engine.fence.isFinalized() {
-		if !t.isLoaded {
-			return errcode.Unavailable.Errorf("the catalog's leader has not read the cluster map yet")
-		}
-		missing = listMissingServers(t.servers, func(name string) bool {
-			return t.hasMembership(name) || t.getProgress(name).isUnsupported
-		})
-	}
 	if len(missing) == 0 {
 		return nil
 	}
@@ -237,15 +222,6 @@ func (t *witnessTracker) findCandidate() (best *consensuspb.Witness) {
 		}
 	}
 	return best
-}
-
-// listMissingServers is Membership.ListMissingWitnesses for feature.Level1, at which every block server is a witness.
-func listMissingServers(servers []BlockServer, matches func(name string) bool) []string {
-	membership := &consensuspb.Membership{}
-	for _, server := range servers {
-		membership.Witnesses = append(membership.Witnesses, server.buildWitness())
-	}
-	return membership.ListMissingWitnesses(matches)
 }
 
 func countInRack(witnesses []*consensuspb.Witness, rack string) (count int) {

@@ -51,7 +51,7 @@ func (w *world) removeMember(r *replica) error {
 }
 
 func TestReplicaThatIsBehindDoesNotRefillTwoEmptyDisks(t *testing.T) {
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
 		w := newWorldAtLevel(t, 1, 3, 0, level)
 		a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
 		w.startReplicas()

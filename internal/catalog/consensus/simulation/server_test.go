@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog/logtest"
@@ -30,8 +29,6 @@ type server struct {
 	witness *witness.Witness
 	// isRemoved takes the server off the cluster map.
 	isRemoved bool
-	// isPreviousRelease makes the server refuse the method, as v0.1.0 does.
-	isPreviousRelease bool
 	// callTimeout replaces witnessCallTimeout for the calls to this server, unless it is 0.
 	callTimeout time.Duration
 }
@@ -60,9 +57,6 @@ func (s *server) restartErased() {
 }
 
 func (s *server) handleSync(request *protocol.SyncWitnessRequest) (*protocol.WitnessState, error) {
-	if s.isPreviousRelease {
-		return nil, errcode.UnsupportedVersion.Errorf("%s has no such method", s.Name)
-	}
 	return s.witness.Sync(s.world.t.Context(), request)
 }
 

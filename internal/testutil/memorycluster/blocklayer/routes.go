@@ -117,6 +117,8 @@ func (c *Cluster) NewMapMux() *rpc.Mux {
 	rpc.Handle(mux, protocol.GetRouteTable, func(context.Context, *protocol.Empty) (*protocol.RouteTable, error) {
 		return protocol.EncodeRouteTable(c.listRoutes().Routes), nil
 	})
+	rpc.Handle(mux, protocol.ListDamagedPartitions,
+		func(context.Context, *protocol.Empty) (*protocol.PartitionList, error) { return nil, nil })
 	rpc.Handle(mux, protocol.GetWritablePartitions,
 		func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
 			return c.GetWritablePartitions(), nil
