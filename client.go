@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
@@ -49,7 +50,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	if parsed.isResumable {
 		queueTimeout = sched.NoTimeout
 	}
-	c := &Client{options: parsed, limiter: admission.NewLimiter(parsed.scheduler, queueTimeout)}
+	c := &Client{options: parsed}
 	caller, host := parsed.caller, "simulated"
 	if caller == nil {
 		host, _ = os.Hostname() // It is only displayed.
@@ -61,18 +62,20 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	} else {
 		c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
 	}
+	c.limiter = admission.NewLimiter(parsed.scheduler, queueTimeout, c.catalog.GetRetryBudget())
 	if !parsed.hasTimeout {
 		c.outage = outage.NewWaiter(parsed.scheduler, parsed.timeout, parsed.reportOutage)
 	}
 	c.blocks = blockio.New(blockio.Options{
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
-		Outage: c.outage, Limiter: c.limiter,
+		Outage: c.outage, Limiter: c.limiter, UsesProxies: true,
 	})
 	c.content = content.NewClient(parsed.scheduler, c.blocks)
 	c.content.IsResumable = parsed.isResumable
 	c.session = session.New(session.Options{
 		Scheduler: parsed.scheduler, Catalog: c.catalog, Logger: parsed.logger, Timeout: parsed.timeout,
-		Host: host,
+		Host:            host,
+		ObserveSettings: func(current settings.Settings) { c.blocks.SetDirectTransferSize(current.DirectTransferSize) },
 		SetWritable: func(partitions *protocol.WritablePartitions) {
 			c.blocks.SetWritable(partitions)
 			c.catalog.ObserveBlockServers(partitions.GetRoutes())

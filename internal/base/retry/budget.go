@@ -35,6 +35,9 @@ var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Se
 
 // Budget is a token bucket that successes refill. It is safe for concurrent use.
 type Budget struct {
+	// Backlog, if it is set before the first call, bounds the operations that wait after they were shed.
+	Backlog *Backlog
+
 	scheduler sched.Scheduler
 
 	mutex  sync.Mutex

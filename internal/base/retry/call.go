@@ -3,6 +3,7 @@ package retry
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -16,14 +17,25 @@ var (
 
 const promotionInterval = 4
 
+// MaxBacklogLength bounds a Backlog. No program with at most as many concurrent operations reaches it.
+const MaxBacklogLength = 1024
+
+// Backlog counts the shed operations that wait for a retry, in one or more Budgets. Beyond MaxBacklogLength, a program
+// offers load whatever the latency, and further ones fail at once: they would hold its memory until their timeout, and
+// then prolong the overload. Later steps of an operation are not counted. The zero value is empty.
+type Backlog struct{ length atomic.Int64 }
+
 // Call is the state of one request with its retries. It is not safe for concurrent use. Each Wait method reports
-// whether the request may be sent, and returns false once ctx has ended or the scheduler has reached deadline.
+// whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline, or
+// the Backlog has dropped the request.
 type Call struct {
 	budget *Budget
 	// retryCount counts every retry, and backoffCount those that followed a backoff.
 	retryCount, backoffCount int
 	// isCharged means that the last try was a retry, and has not been refunded.
 	isCharged, wasShed bool
+	// beginsOperation is set by WaitForAdmission.
+	beginsOperation bool
 }
 
 // NewCall returns the state of a request that has not been sent.
@@ -32,7 +44,7 @@ func (b *Budget) NewCall() Call { return Call{budget: b} }
 // WaitForAdmission precedes the first try of a request that begins an operation. While the errcode.Error.RetryDelay
 // of a shed request lasts, it sheds the request without a packet, and waits as WaitForRetry would after a refusal.
 func (c *Call) WaitForAdmission(ctx context.Context, deadline time.Duration) bool {
-	if c.budget.getHoldoff() <= 0 {
+	if c.beginsOperation = true; c.retryCount > 0 || c.budget.getHoldoff() <= 0 {
 		return true
 	}
 	return c.WaitForRetry(ctx, deadline, errcode.Overloaded)
@@ -57,6 +69,12 @@ func (c *Call) WaitForRetry(ctx context.Context, deadline time.Duration, cause e
 			c.budget.extendHoldoff(retryDelay)
 		}
 		backoff, c.wasShed = overloadBackoff, true
+		if backlog := c.budget.Backlog; backlog != nil && c.beginsOperation {
+			defer backlog.length.Add(-1)
+			if backlog.length.Add(1) > MaxBacklogLength {
+				return false
+			}
+		}
 	}
 	delay := backoff.DrawDelay(scheduler, c.backoffCount)
 	c.backoffCount++

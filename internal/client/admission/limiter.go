@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
@@ -28,6 +29,8 @@ const (
 	// program with a fixed number of workers, and the delay spares a burst.
 	maxQueueLength = 256
 	maxQueueDelay  = 500 * time.Millisecond
+	// The queue serves the newest first for reversalTime after an operation has failed from overload or is about to.
+	reversalTime = 3 * time.Second
 	// stallTimeout without any progress indicates an outage and not saturation. The operations in progress then use no
 	// resources, and must not block those that do not depend on the failed server.
 	stallTimeout = time.Second
@@ -36,10 +39,6 @@ const (
 	// maxRefusedWriteCount bounds the writes while servers refuse one, because each keeps its data in memory.
 	maxRefusedWriteCount = 4
 )
-
-// LongTimeout is the timeout from which a caller prefers a late result to none. For a shorter one, new operations go
-// before those that have waited.
-const LongTimeout = 4 * time.Second
 
 // Kind separates the operations that hold data from those that do not.
 type Kind uint8
@@ -52,11 +51,12 @@ const (
 )
 
 // Limiter is an adaptive concurrency limit for all kinds of operations, which are thus refused in proportion to their
-// arrivals. With a long timeout it has no limit until an operation is slow. Each slow one lowers the limit, and fast
+// arrivals. It has no limit until an operation is slow. Each slow one lowers the limit, and fast
 // ones raise it gradually. It is safe for concurrent use.
 type Limiter struct {
 	scheduler sched.Scheduler
 	timeout   time.Duration
+	retries   *retry.Budget
 
 	mutex     sync.Mutex
 	limit     int
@@ -74,9 +74,6 @@ type Limiter struct {
 
 // Permit counts one operation against the limit.
 type Permit struct {
-	// QueueDelay is how long the Permit has waited.
-	QueueDelay time.Duration
-
 	limiter       *Limiter
 	kind          Kind
 	isReservation bool
@@ -93,16 +90,15 @@ type Permit struct {
 }
 
 // NewLimiter returns an idle Limiter. timeout bounds the wait in its queue. With sched.NoTimeout it refuses nothing.
-func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
-	limiter := &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32, newestFirstUntil: math.MinInt64}
-	if limiter.hasShortTimeout() {
-		limiter.limit = minLimit
+// Otherwise the operations that are shed and wait for retries join the backlog of the process.
+func NewLimiter(scheduler sched.Scheduler, timeout time.Duration, retries *retry.Budget) *Limiter {
+	if timeout != sched.NoTimeout && scheduler == sched.System {
+		// Simulated clients share no process.
+		retries.Backlog = &process.backlog
 	}
-	return limiter
-}
-
-func (l *Limiter) hasShortTimeout() bool {
-	return l.timeout != sched.NoTimeout && l.timeout < LongTimeout
+	return &Limiter{
+		scheduler: scheduler, timeout: timeout, retries: retries, limit: math.MaxInt32, newestFirstUntil: math.MinInt64,
+	}
 }
 
 // Acquire waits for the Permit of a Read. It fails with ctx's error or with errcode.Overloaded.
@@ -171,14 +167,13 @@ func (l *Limiter) findNextWaiter(isNewestFirst bool) (next *Permit) {
 func (p *Permit) Finish(targetLatency time.Duration, err error) {
 	l := p.limiter
 	l.updateState(func(now time.Duration) {
-		isShedding := l.hasShortTimeout() && now < l.newestFirstUntil
 		switch latency := now - p.startedAt; {
 		case errcode.Classify(err) == errcode.Overloaded:
 			l.lowerLimit(true)
-			l.newestFirstUntil = now + l.timeout
+			l.newestFirstUntil = now + reversalTime
 		case errcode.IsTransient(err):
 			// A timeout indicates an outage, which the waiting operations should report by their own errors.
-		case isShedding && latency > targetLatency/2:
+		case now < l.newestFirstUntil && latency > targetLatency/2:
 			l.lowerLimit(true)
 		case latency > targetLatency:
 			l.lowerLimit(latency > severeFactor*targetLatency)
@@ -230,12 +225,11 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 
 // checkWaiter returns the error that ends a wait which has lasted queueDelay, or nil.
 func (l *Limiter) checkWaiter(ctx context.Context, queueDelay time.Duration) error {
-	if l.hasShortTimeout() && queueDelay >= l.timeout/2 {
-		l.newestFirstUntil = l.scheduler.Now() + l.timeout
-	}
-	if ctx.Err() == nil && l.timeout != sched.NoTimeout && queueDelay >= l.timeout {
-		l.newestFirstUntil = l.scheduler.Now() + l.timeout
-		return l.newOverloadError(l.timeout)
+	if l.timeout != sched.NoTimeout && queueDelay >= l.timeout/2 {
+		l.newestFirstUntil = l.scheduler.Now() + reversalTime
+		if ctx.Err() == nil && queueDelay >= l.timeout {
+			return l.newOverloadError(l.timeout)
+		}
 	}
 	return ctx.Err()
 }
@@ -254,7 +248,6 @@ func (l *Limiter) updateState(change func(now time.Duration)) {
 	}
 	isNewestFirst := now < l.newestFirstUntil
 	for next := l.findNextWaiter(isNewestFirst); next != nil; next = l.findNextWaiter(isNewestFirst) {
-		next.QueueDelay = now - next.startedAt
 		l.removePermit(next)
 		l.activatePermit(next, now)
 		close(next.granted)

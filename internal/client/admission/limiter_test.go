@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
@@ -27,7 +28,9 @@ type server struct {
 }
 
 func runServer(t *testing.T, timeout time.Duration, test func(*testing.T, *server)) {
-	synctest.Test(t, func(t *testing.T) { test(t, &server{NewLimiter(sched.System, timeout), make(chan struct{}, 1)}) })
+	synctest.Test(t, func(t *testing.T) {
+		test(t, &server{NewLimiter(sched.System, timeout, retry.NewBudget(sched.System)), make(chan struct{}, 1)})
+	})
 }
 
 func (s *server) runOperation(ctx context.Context) error {
@@ -194,9 +197,10 @@ func TestRefusedWritesHoldBackWritesButNotReads(t *testing.T) {
 			time.AfterFunc(time.Second, s.BeginBackoff(Write))
 		}
 		s.requireQueueDelay(t, 0)
-		permit, err := s.Reserve(t.Context())
+		startedAt := time.Now()
+		_, err := s.Reserve(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, time.Second, permit.QueueDelay)
+		require.Equal(t, time.Second, time.Since(startedAt))
 	})
 }
 

@@ -21,6 +21,8 @@ type Upload struct {
 	spreader    storeSpreader
 	// isAdmitted means that all members have reserved one of the transaction's puts. The others are later steps.
 	isAdmitted atomic.Bool
+	// isAdmittedByProxy means the same for a proxy, which has served one of its requests.
+	isAdmittedByProxy atomic.Bool
 	// successTime is the time.Duration at which a put last succeeded.
 	successTime atomic.Int64
 	// hasFoundFullStore means that a member has refused a put with errcode.NoSpace.

@@ -52,7 +52,7 @@ func (c *Client) VerifyIndexedRange(ctx context.Context, family block.FamilyID, 
 
 // ListDamagedPartitions returns the sorted partitions that may have lost a block, by the servers' last heartbeats.
 func (c *Client) ListDamagedPartitions(ctx context.Context) ([]uint32, error) {
-	response, err := catalogclient.Call(ctx, c.writable.catalog, protocol.ListDamagedPartitions, &protocol.Empty{})
+	response, err := catalogclient.Call(ctx, c.catalog, protocol.ListDamagedPartitions, &protocol.Empty{})
 	return response.GetPartitions(), err
 }
 

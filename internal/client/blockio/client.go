@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
@@ -43,6 +44,8 @@ type Options struct {
 	Outage *outage.Waiter
 	// Limiter, which may be nil, is told of the operations that servers refuse.
 	Limiter *admission.Limiter
+	// UsesProxies sends tree nodes and small transfers through the proxy of Catalog, whenever it has one.
+	UsesProxies bool
 }
 
 // Statistics counts a Client's work since it was created.
@@ -60,6 +63,7 @@ type Statistics struct {
 type Client struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
+	catalog   *catalogclient.Client
 	timeout   time.Duration
 	outage    *outage.Waiter
 	limiter   *admission.Limiter
@@ -73,6 +77,10 @@ type Client struct {
 	loads    *loadTable
 	nodes    *nodeCache
 	affinity partitionAffinity
+
+	// isForwarder is set in the Client of a Forwarder.
+	usesProxies, walksTrees, isForwarder bool
+	chooser                              proxyChooser
 
 	window  *putWindow
 	retries *retry.Budget
@@ -91,6 +99,7 @@ func New(options Options) *Client {
 		scheduler: options.Scheduler,
 		caller:    options.Caller,
 		timeout:   cmp.Or(options.Timeout, defaultTimeout),
+		catalog:   options.Catalog,
 		outage:    options.Outage,
 		limiter:   options.Limiter,
 		lifetime:  lifetime,
@@ -101,6 +110,9 @@ func New(options Options) *Client {
 		window:    newPutWindow(options.Scheduler.Now()),
 		retries:   options.Catalog.GetRetryBudget(),
 	}
+	client.usesProxies, client.walksTrees = options.UsesProxies, options.NodeCacheSize >= 0
+	client.SetDirectTransferSize(settings.Default().DirectTransferSize)
+	client.chooser.drainTime.Store(int64(options.Scheduler.Now()))
 	client.forwardsFrom.Store(math.MinInt64)
 	client.health = newHealthTable(client)
 	client.loads = newLoadTable(client, options.CacheSize)

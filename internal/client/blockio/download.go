@@ -43,15 +43,18 @@ type download struct {
 	// confirmsLoss makes an optional download continue while all replicas deny the block, until that is certain.
 	confirmsLoss bool
 	isNode       bool
-	gate         *Gate
+	// isBulk means that the download is part of a long sequential read.
+	isBulk bool
+	gate   *Gate
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
-	mutex       sync.Mutex
-	route       cachedRoute
-	sources     []*source
-	round       int
-	workerCount int
+	mutex   sync.Mutex
+	route   cachedRoute
+	sources []*source
+	round   int
+	// workerCount includes the endedCount workers of a Forwarder that have run out of sources.
+	workerCount, endedCount int
 	// relayRequestCount counts the requests in flight to relays. They are not hedged: the members are known to be busy.
 	relayRequestCount int
 	// firstSentAt and lastSentAt are valid once isSent.
@@ -73,45 +76,75 @@ func (d *download) start(ctx context.Context, finish func(*buffer.Buffer, error)
 // startWorker charges the worker's first request to the retry budget, unless isPaid.
 func (d *download) startWorker(isPaid bool) {
 	d.workerCount++
+	// Only the first worker uses a proxy, which hedges by itself.
+	tries := proxyTries{isDirect: d.workerCount > 1 || !d.suitsProxy()}
 	d.client.scheduler.Go(func() {
 		call := d.client.retries.NewCall()
 		if !isPaid {
 			call.WaitForFailover(d.ctx, d.getDeadline())
 		}
-		d.finish(d.runWorker(&call))
+		if content, err := d.runWorker(&call, &tries); err == nil || !d.client.isForwarder || d.endWorker() {
+			d.finish(content, err)
+		}
 	})
 }
 
-func (d *download) runWorker(call *retry.Call) (*buffer.Buffer, error) {
+// endWorker reports whether no other worker is running.
+func (d *download) endWorker() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.endedCount++
+	return d.endedCount == d.workerCount
+}
+
+func (d *download) runWorker(call *retry.Call, tries *proxyTries) (*buffer.Buffer, error) {
 	for d.ctx.Err() == nil {
 		chosen, maxDelay, round := d.takeSource()
 		if chosen == nil {
-			if err := d.startRound(call, round); err != nil {
-				if d.isOptional || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
-					return nil, err
-				}
+			content, err := d.advanceRound(call, tries, round)
+			if content != nil || err != nil && (d.isOptional || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err)) {
+				return content, err
+			}
+			if err != nil {
 				d.deadline.Store(int64(d.client.extendDeadline(d.startedAt)))
 			}
 			continue
 		}
-		content, reportedDelay, err := d.requestBlock(chosen.replica, maxDelay, d.gate.choosePriority(call))
+		content, reportedDelay, err := d.requestBlock(chosen.replica, maxDelay, d.choosePriority(call))
 		switch {
 		case reportedDelay > 0:
 			d.recordDecline(chosen, reportedDelay)
 		case err == nil:
 			call.RecordSuccess()
 			d.recordSuccess(chosen)
+			d.client.recordDirectSuccess(tries)
 			return content, nil
 		case d.ctx.Err() == nil:
 			if d.recordFailure(chosen, err); isAnswer(err) {
 				call.RecordSuccess()
 			}
-			if d.hasUntriedSource() {
-				call.WaitForFailover(d.ctx, d.getDeadline())
+			if d.hasUntriedSource() && !d.waitForFailover(call) {
+				return nil, d.endForwardedRound()
 			}
 		}
 	}
 	return nil, d.ctx.Err()
+}
+
+func (d *download) choosePriority(call *retry.Call) flow.Priority {
+	if d.client.isForwarder {
+		return rpc.GetPriority(d.ctx)
+	}
+	return choosePriority(call, !d.gate.isClosed())
+}
+
+// waitForFailover returns false only in a Forwarder whose retry budget is exhausted.
+func (d *download) waitForFailover(call *retry.Call) bool {
+	if d.client.isForwarder {
+		return call.WaitForFailover(d.ctx, d.client.scheduler.Now()+maxForwardedTokenWait)
+	}
+	call.WaitForFailover(d.ctx, d.getDeadline())
+	return true
 }
 
 // isAnswer reports whether err comes from a server that is neither down nor overloaded, and so costs no retry tokens.
@@ -119,24 +152,38 @@ func isAnswer(err error) bool { return !rpc.IsUnanswered(err) && !errcode.IsTran
 
 func (d *download) getDeadline() time.Duration { return time.Duration(d.deadline.Load()) }
 
-// startRound starts the round after the given one, unless another worker has.
-func (d *download) startRound(call *retry.Call, round int) error {
-	partition := d.selection.GetKey().Partition
+// advanceRound follows the given round, which is 0 before the first. It returns the content if a proxy has served it.
+func (d *download) advanceRound(call *retry.Call, tries *proxyTries, round int) (*buffer.Buffer, error) {
 	if round > 0 {
-		if err := d.checkExhausted(); err != nil {
-			return err
-		}
-		if cause := d.getLastError(); errors.Is(cause, errcode.Overloaded) {
-			call.WaitForRetry(d.gate.recordRefusal(d.ctx), d.getDeadline(), cause)
-		} else {
-			d.client.routes.startRefresh(partition)
-			call.WaitForRetry(d.ctx, d.getDeadline(), cause)
-		}
-		if err := d.ctx.Err(); err != nil {
-			return err
+		if err := d.waitAfterRound(call); err != nil {
+			return nil, err
 		}
 	}
-	route, err := d.client.routes.getRoute(d.ctx, partition)
+	if content, err := d.requestFromProxy(call, tries); content != nil || err != nil {
+		return content, err
+	}
+	return nil, d.startRound(round)
+}
+
+func (d *download) waitAfterRound(call *retry.Call) error {
+	if d.client.isForwarder {
+		return d.endForwardedRound()
+	}
+	if err := d.checkExhausted(); err != nil {
+		return err
+	}
+	if cause := d.getLastError(); errors.Is(cause, errcode.Overloaded) {
+		call.WaitForRetry(d.gate.recordRefusal(d.ctx), d.getDeadline(), cause)
+	} else {
+		d.client.routes.startRefresh(d.selection.GetKey().Partition)
+		call.WaitForRetry(d.ctx, d.getDeadline(), cause)
+	}
+	return d.ctx.Err()
+}
+
+// startRound starts the round after the given one, unless another worker has.
+func (d *download) startRound(round int) error {
+	route, err := d.client.routes.getRoute(d.ctx, d.selection.GetKey().Partition)
 	if err != nil {
 		return err
 	}
@@ -181,10 +228,14 @@ func (d *download) checkExhausted() error {
 	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy) && !d.suspectsLoss():
 		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.selection.GetKey().ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
-		return classifyTimeout(d.lastError).Errorf("no replica served block %s within %s; last error: %s",
-			d.selection.GetKey().ID, d.getDeadline()-d.startedAt, reason)
+		return d.describeTimeout(d.lastError, reason)
 	}
 	return nil
+}
+
+func (d *download) describeTimeout(lastError error, reason string) error {
+	return classifyTimeout(lastError).Errorf("no replica served block %s within %s; last error: %s",
+		d.selection.GetKey().ID, d.getDeadline()-d.startedAt, reason)
 }
 
 func (d *download) suspectsLoss() bool {
@@ -208,6 +259,7 @@ func (d *download) requestBlock(
 	for search := (relaySearch{download: d, store: replica.Store}); ; {
 		request.AcceptsRelay, request.AvoidedRelay = search.acceptsTicket(), search.latestRelay
 		err = d.runRequest(replica.Address, func(ctx context.Context) (err error) {
+			ctx = rpc.WithPriority(ctx, priority)
 			response, content, err = protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
 			return err
 		})
@@ -272,13 +324,18 @@ func (c *Client) reportDamage(ctx context.Context, address string, request *prot
 	})
 }
 
-func (d *download) recordSuccess(winner *source) {
-	client, now := d.client, d.client.scheduler.Now()
+func (d *download) recordContent() {
 	if d.query == nil {
-		client.getCount.Add(1)
-		client.downloadedBytes.Add(uint64(d.selection.GetLength()))
+		d.client.getCount.Add(1)
+		d.client.downloadedBytes.Add(uint64(d.selection.GetLength()))
+		d.client.recordTransfer(d.selection.GetLength())
 	}
 	d.gate.Open()
+}
+
+func (d *download) recordSuccess(winner *source) {
+	client, now := d.client, d.client.scheduler.Now()
+	d.recordContent()
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

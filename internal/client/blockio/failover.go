@@ -21,9 +21,10 @@ import (
 // failover chooses the partitions of one Put. It works in rounds: a round ends when its failures exclude every
 // writable partition, and the next starts after a backoff, with new routes from the catalog.
 type failover struct {
-	client *Client
-	upload *Upload
-	call   retry.Call
+	client     *Client
+	upload     *Upload
+	call       retry.Call
+	proxyTries proxyTries
 	// isRewritePaid means that the retry budget has paid for the next try.
 	isRewritePaid bool
 	// startedAt is the start of the timeout, which progress moves on.
@@ -122,9 +123,9 @@ func (f *failover) forgetTransientFailures() {
 
 func (f *failover) refreshRoutes() { f.client.writable.startRefresh() }
 
-// sendBatch makes one try. It returns no failures only if every member has made the batch durable (R5). It does not use
-// the payload after it returns.
-func (f *failover) sendBatch(ctx context.Context, batch *Batch) []putFailure {
+// sendBatch makes one try. It returns no failures and no error only if every member has made the batch durable (R5).
+// It does not use the payload after it returns.
+func (f *failover) sendBatch(ctx context.Context, batch *Batch) (failures []putFailure, proxyError error) {
 	client, upload := f.client, f.upload
 	r := &replication{
 		client: client, route: batch.route, alternatives: f, deadline: f.deadline, stragglerCount: f.stragglerCount,
@@ -136,16 +137,16 @@ func (f *failover) sendBatch(ctx context.Context, batch *Batch) []putFailure {
 			upload.hasFoundFullStore.Load(),
 		onReserved: func() { upload.isAdmitted.Store(true) },
 	}
-	failures := r.run(ctx)
+	failures, proxyError = f.replicate(ctx, r)
 	f.deadline, f.stragglerCount, f.isRewritePaid = r.deadline, r.stragglerCount, r.isRewritePaid
 	f.transferTime = r.transferTime
 	switch {
 	case len(failures) == 0 && r.lacksContact:
-		return upload.confirmRoute(ctx, batch)
+		return upload.confirmRoute(ctx, batch), nil
 	case len(failures) > 0 && r.isForwarded && ctx.Err() == nil:
 		f.recordForwardedFailure(failures[0].err)
 	}
-	return failures
+	return failures, proxyError
 }
 
 func (f *failover) recordForwardedFailure(err error) {

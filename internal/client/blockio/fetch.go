@@ -6,6 +6,7 @@ import (
 	"sort"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // Part shows Span, which lies within Range, at Position in a slot.
@@ -13,6 +14,17 @@ type Part struct {
 	Position uint32
 	Range    block.Range
 	Span     block.Span
+}
+
+// AppendParts appends the stored bytes within a span of slot.
+func AppendParts(parts []Part, slot tree.Slot, span block.Span) []Part {
+	for _, slice := range slot.ListSlices() {
+		if first, end := max(slice.Position, span.Offset), min(slice.GetEndPosition(), span.End()); first < end {
+			stored := block.Span{Offset: slice.Offset + first - slice.Position, Length: end - first}
+			parts = append(parts, Part{Position: first, Range: slice.Range, Span: stored})
+		}
+	}
+	return parts
 }
 
 // Fetch references the loads that hold some Parts. Its fragments are in the order of those.
@@ -46,7 +58,7 @@ func (c *Client) StartFetch(
 	}
 	for _, load := range builder.newLoads {
 		load.download.selection.Spans = block.JoinSpans(load.download.selection.Spans)
-		load.download.gate = gate
+		load.download.gate, load.download.isBulk = gate, scanLength > burstSize
 		c.loads.startLoad(ctx, load)
 	}
 	return builder.fetch
@@ -67,7 +79,7 @@ type fetchBuilder struct {
 func (b *fetchBuilder) findOrAddSpan(visible block.Range, span block.Span) loadedSpan {
 	key := rangeKey{b.family, visible}
 	known := b.table.spans[key]
-	index := sort.Search(len(known), func(i int) bool { return known[i].End() > span.Offset })
+	index := findFirstEndingAfter(known, span.Offset)
 	if index < len(known) {
 		next := known[index]
 		if next.Offset <= span.Offset {
@@ -80,6 +92,10 @@ func (b *fetchBuilder) findOrAddSpan(visible block.Range, span block.Span) loade
 	added.load.download.selection.Spans = append(added.load.download.selection.Spans, span)
 	b.table.spans[key] = slices.Insert(known, index, added)
 	return added
+}
+
+func findFirstEndingAfter(known []loadedSpan, offset uint32) int {
+	return sort.Search(len(known), func(i int) bool { return known[i].End() > offset })
 }
 
 func (b *fetchBuilder) findOrAddLoad(visible block.Range) *Load {

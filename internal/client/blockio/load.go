@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/lru"
@@ -54,6 +55,9 @@ func (l *Load) Wait(ctx context.Context) ([]byte, error) {
 	}
 	return l.content.Bytes, nil
 }
+
+// GetStartTime returns the scheduler's time before the first request.
+func (l *Load) GetStartTime() time.Duration { return l.download.startedAt }
 
 // Release drops the reference. The last one cancels the download and frees the content.
 func (l *Load) Release() {
@@ -116,6 +120,15 @@ func (t *loadTable) acquireBlock(ctx context.Context, family block.FamilyID, poi
 	return t.addReference(load)
 }
 
+// startUnsharedLoad returns a Load that no other reader finds.
+func (t *loadTable) startUnsharedLoad(ctx context.Context, selection block.Selection) *Load {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	load := t.newLoad(selection, false)
+	t.startLoad(ctx, load)
+	return t.addReference(load)
+}
+
 func (t *loadTable) newLoad(selection block.Selection, isCacheable bool) *Load {
 	return &Load{
 		download:    download{client: t.client, selection: selection},
@@ -143,8 +156,8 @@ func (t *loadTable) finishLoad(load *Load, content *buffer.Buffer, err error) {
 	close(load.done)
 	if err != nil {
 		t.removeSpans(load)
-	} else if load.isCacheable {
-		t.cache.Add(load, t.addReference(load), cap(content.Bytes))
+	} else {
+		t.cacheLoad(load)
 	}
 }
 
@@ -154,6 +167,12 @@ func (t *loadTable) stopLoad(load *Load) {
 		load.isFinished = true
 		load.download.cancel()
 		t.pendingBytes -= load.download.selection.GetLength()
+	}
+}
+
+func (t *loadTable) cacheLoad(load *Load) {
+	if load.isCacheable {
+		t.cache.Add(load, t.addReference(load), cap(load.content.Bytes))
 	}
 }
 

@@ -1,7 +1,6 @@
 package blockio
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -40,14 +39,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 			u.spreader.recordBatch(batch)
 		}
 		if batch.route != nil && (batch.size < LargeBatchSize || state.acquirePermit(ctx)) {
-			failures := state.sendBatch(ctx, batch)
-			if len(failures) == 0 {
-				state.call.RecordSuccess()
-				client.recordPut(batch)
-				state.hasSucceeded = true
-				return nil
-			}
-			if err := cmp.Or(ctx.Err(), state.recordFailures(failures)); err != nil {
+			if isDurable, err := state.tryBatch(ctx, batch); isDurable || err != nil {
 				return err
 			}
 		}
@@ -57,20 +49,43 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 	}
 }
 
+// tryBatch returns an error only if another try is pointless.
+func (f *failover) tryBatch(ctx context.Context, batch *Batch) (isDurable bool, err error) {
+	switch failures, proxyError := f.sendBatch(ctx, batch); {
+	case proxyError == nil && len(failures) == 0:
+		f.call.RecordSuccess()
+		f.client.recordPut(batch)
+		f.hasSucceeded = true
+		return true, nil
+	case ctx.Err() != nil:
+		return false, ctx.Err()
+	case proxyError != nil:
+		return false, f.recordProxyFailure(ctx, proxyError)
+	default:
+		return false, f.recordFailures(failures)
+	}
+}
+
 // bytesPerRetryToken lets a large put pay for several reservations, which cost the servers far less.
 const bytesPerRetryToken = 128 << 10
 
 func (c *Client) recordPut(batch *Batch) {
 	c.putCount.Add(1)
 	c.uploadedBytes.Add(uint64(batch.size))
-	c.retries.AddTokens(retry.Cost(batch.size / bytesPerRetryToken))
+	c.recordTransfer(batch.size)
 	batch.upload.successTime.Store(int64(c.scheduler.Now()))
 	c.routes.addRoutes(batch.route)
-	for _, member := range batch.route.Members {
-		c.health.recordSuccess(member, putOperation)
-	}
+	c.recordMembers(batch.route, batch.size)
 	for _, written := range batch.nodes {
 		c.nodes.addNode(c.nodes.written, written.key, written.node)
+	}
+}
+
+// recordMembers follows a put of size bytes that all members have stored.
+func (c *Client) recordMembers(route *protocol.Route, size int) {
+	c.retries.AddTokens(retry.Cost(size / bytesPerRetryToken))
+	for _, member := range route.Members {
+		c.health.recordSuccess(member, putOperation)
 	}
 }
 

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -56,6 +58,8 @@ type replication struct {
 	// reservations has nil for a batch that is not reserved.
 	reservations [block.ReplicaCount]*protocol.PutReservation
 	transferTime time.Duration
+	// durableMembers has the bit of each member that has stored the batch.
+	durableMembers atomic.Uint32
 	// lacksContact means that no member is in contact with the catalog, so that the route must be confirmed (R5).
 	lacksContact, isForwarded, isRewritePaid bool
 }
@@ -63,7 +67,7 @@ type replication struct {
 // run returns no failures only if every member has made the batch durable. It does not use the payload after it
 // returns.
 func (r *replication) run(ctx context.Context) (failures []putFailure) {
-	forwarder := noForwarder
+	ctx, forwarder := rpc.WithPriority(ctx, r.priority), noForwarder
 	if r.size >= LargeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
 	} else if r.reservesFirst {
@@ -172,7 +176,9 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 		}
 		address := r.route.Members[index].Address
 		response, _, err := protocol.PutBlocks.CallWithPayload(ctx, client.caller, address, request, payload)
-		lacksContact[index] = response.GetLacksCatalogContact()
+		if lacksContact[index] = response.GetLacksCatalogContact(); err == nil {
+			r.durableMembers.Or(1 << index)
+		}
 		return err
 	})
 	r.transferTime = calls.transferTimers[max(forwarder, 0)]()

@@ -195,7 +195,7 @@ func (r *routeCache) fetchRoutes() {
 		r.spentCost += requestCost + proto.Size(response)
 		if r.spentCost >= max(minTableCost, r.tableCost) && sentAt >= r.nextTableTime {
 			r.spentCost, r.nextTableTime = 0, sentAt+tableRefreshInterval
-			r.scheduler.Go(r.fetchTable)
+			r.scheduler.Go(func() { _ = r.fetchTable(r.lifetime) })
 		}
 		r.mutex.Unlock()
 		request.err = err
@@ -203,8 +203,8 @@ func (r *routeCache) fetchRoutes() {
 	}
 }
 
-func (r *routeCache) fetchTable() {
-	table, err := catalogclient.Call(r.lifetime, r.catalog, protocol.GetRouteTable, &protocol.Empty{})
+func (r *routeCache) fetchTable(ctx context.Context) error {
+	table, err := catalogclient.Call(ctx, r.catalog, protocol.GetRouteTable, &protocol.Empty{})
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err == nil {
@@ -212,6 +212,7 @@ func (r *routeCache) fetchTable() {
 	} else {
 		r.nextTableTime = r.scheduler.Now()
 	}
+	return err
 }
 
 func (r *routeCache) takeRequest() *routeRequest {

@@ -66,10 +66,6 @@ func (g *Gate) Open() {
 
 func (g *Gate) isClosed() bool { return g != nil && g.closed.Err() == nil }
 
-func (g *Gate) choosePriority(call *retry.Call) flow.Priority {
-	return choosePriority(call, !g.isClosed())
-}
-
 // recordRefusal returns the context of the backoff of a download that has ctx. It keeps later reads from sharing the
 // loads, and with them their low priority and their deadline.
 func (g *Gate) recordRefusal(ctx context.Context) context.Context {

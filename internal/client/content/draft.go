@@ -83,6 +83,20 @@ func (d *draft) lookupSlot(ctx context.Context, index uint64) (tree.Slot, error)
 	return stored.Lookup(ctx, index)
 }
 
+// prefetchLeaves loads the stored leaves of the sealed blocks' slots with one request, if a proxy is in use.
+func (d *draft) prefetchLeaves(ctx context.Context, sealed []*dirtyBlock) error {
+	d.mutex.Lock()
+	stored, keepCount := d.state.stored.Root, d.state.keepCount
+	d.mutex.Unlock()
+	indexes := make([]uint64, 0, len(sealed))
+	for _, dirty := range sealed {
+		if dirty.index < keepCount {
+			indexes = append(indexes, dirty.index)
+		}
+	}
+	return d.upload.PrefetchLeaves(ctx, stored, indexes)
+}
+
 func (d *draft) setSlot(index uint64, slot tree.Slot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -25,7 +25,9 @@ func (c *Client) NewReader(root *protocol.Root) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{tree: version, stream: c.newStream(version.Root, version.Lookup)}, nil
+	reader := &Reader{tree: version, stream: c.newStream(version.Root, version.Lookup)}
+	reader.stream.isImmutable = true
+	return reader, nil
 }
 
 // Size returns the file size.

@@ -18,7 +18,9 @@ type stream struct {
 	// geometry supplies the family and the block size.
 	geometry tree.Root
 	lookup   func(ctx context.Context, index uint64) (tree.Slot, error)
-	runs     runTable
+	// isImmutable means that lookup reads the tree of geometry.
+	isImmutable bool
+	runs        runTable
 }
 
 func (c *Client) newStream(geometry tree.Root, lookup func(context.Context, uint64) (tree.Slot, error)) *stream {
@@ -64,6 +66,13 @@ func (s *stream) readRange(ctx context.Context, extent Extent, consume func(chun
 func (s *stream) readSlots(
 	ctx context.Context, held *window, extent Extent, expected prediction, consume func([]byte) error,
 ) error {
+	if s.isImmutable {
+		prefetched, err := s.client.blocks.PrefetchRange(ctx, s.geometry, extent.Offset, expected.End()-extent.Offset)
+		defer prefetched.Release()
+		if err != nil {
+			return err
+		}
+	}
 	for offset := extent.Offset; offset < extent.End(); {
 		index, start := s.geometry.SplitOffset(offset)
 		current := newExtent(offset, min(extent.End(), s.geometry.GetOffset(index+1)))
@@ -125,21 +134,14 @@ func (s *stream) addPartsOfSameBlocks(
 }
 
 // listParts returns the stored bytes of an extent that lies within one slot.
-func (s *stream) listParts(ctx context.Context, extent Extent) (parts []blockio.Part, err error) {
+func (s *stream) listParts(ctx context.Context, extent Extent) ([]blockio.Part, error) {
 	index, start := s.geometry.SplitOffset(extent.Offset)
 	slot, err := s.lookup(ctx, index)
 	if int(slot.GetLength()) > s.geometry.BlockSize {
 		return nil, errcode.Corrupt.Errorf("the block at index %d has length=%d, above block_size=%d",
 			index, slot.GetLength(), s.geometry.BlockSize)
 	}
-	for _, slice := range slot.ListSlices() {
-		first, end := max(slice.Position, uint32(start)), min(slice.GetEndPosition(), uint32(start)+uint32(extent.Length))
-		if first < end {
-			span := block.Span{Offset: slice.Offset + first - slice.Position, Length: end - first}
-			parts = append(parts, blockio.Part{Position: first, Range: slice.Range, Span: span})
-		}
-	}
-	return parts, err
+	return blockio.AppendParts(nil, slot, block.Span{Offset: uint32(start), Length: uint32(extent.Length)}), err
 }
 
 // slotRead is the positions [start, end) of a slot, with the ascending parts within them. The other bytes are zeros.

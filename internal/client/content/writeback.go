@@ -107,10 +107,13 @@ func (b *writeBuffer) storeBlocks(
 	ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []*slotEdit) error,
 ) error {
 	edits := make([]*slotEdit, len(sealed))
-	err := b.client.runInParallel(len(sealed), func(i int) (err error) {
-		edits[i], err = b.prepareBlock(ctx, sealed[i])
-		return err
-	})
+	err := b.draft.prefetchLeaves(ctx, sealed)
+	if err == nil {
+		err = b.client.runInParallel(len(sealed), func(i int) (err error) {
+			edits[i], err = b.prepareBlock(ctx, sealed[i])
+			return err
+		})
+	}
 	if err == nil {
 		err = put(ctx, slices.DeleteFunc(edits, func(edit *slotEdit) bool { return edit == nil }))
 	}

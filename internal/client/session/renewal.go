@@ -196,6 +196,9 @@ func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt ins
 	s.settings = settings.Decode(grant.GetSettings())
 	s.level = feature.Decode(grant.GetFeatureLevel())
 	s.options.SetWritable(grant.GetWritable())
+	if s.options.ObserveSettings != nil {
+		s.options.ObserveSettings(s.settings)
+	}
 	s.options.Catalog.ObserveClientCount(grant.GetLeaseCount())
 	interval := s.getLeaseTTL() / renewalsPerTTL
 	if s.level < feature.SupportedLevel {

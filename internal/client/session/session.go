@@ -41,6 +41,8 @@ type Options struct {
 	Timeout time.Duration
 	// SetWritable receives the writable partitions of every lease grant.
 	SetWritable func(*protocol.WritablePartitions)
+	// ObserveSettings, if not nil, receives its settings.
+	ObserveSettings func(settings.Settings)
 	// RolloverCount is the number of transaction IDs after which a new lease takes over. 0 uses most of the range.
 	RolloverCount int
 }

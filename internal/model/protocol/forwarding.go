@@ -58,7 +58,8 @@ var (
 	}
 	// forwardedServerMethods are those that the other services of a proxy call with rpc.WithOrigin.
 	forwardedServerMethods = []*rpc.Descriptor{
-		GetBlock.Descriptor, PutBlocks.Descriptor,
+		GetBlock.Descriptor, GetRelayedBlock.Descriptor, CheckBlock.Descriptor,
+		PutBlocks.Descriptor, ReservePut.Descriptor, ReleasePut.Descriptor,
 	}
 )
 

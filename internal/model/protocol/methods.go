@@ -82,14 +82,14 @@ var (
 	WaitForTurn = rpc.NewMethod[WaitForTurnRequest, LookupResponse](34, "WaitForTurn", rpc.RoleUser)
 
 	GetRoutes = rpc.NewMethod[GetRoutesRequest, GetRoutesResponse](50,
-		"GetRoutes", rpc.RoleUser, rpc.KindCatalog)
+		"GetRoutes", rpc.RoleUser, rpc.KindCatalog, rpc.KindProxy)
 	GetWritablePartitions = rpc.NewMethod[Empty, WritablePartitions](51,
 		"GetWritablePartitions", rpc.RoleUser, rpc.KindCatalog, rpc.KindUnlisted)
 	GetSettings   = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser, rpc.UnremovedKinds...)
 	SetSettings   = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
 	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
 	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56,
-		"GetRouteTable", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
+		"GetRouteTable", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer, rpc.KindProxy)
 	// GetRevision returns a log index that no entry committed before the call exceeds.
 	GetRevision = rpc.NewMethod[Empty, Revision](57, "GetRevision", rpc.RoleAdmin)
 	// ListDamagedPartitions returns the partitions in which blocks are missing and no running member has them all.

@@ -1,0 +1,59 @@
+package blockio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// suitsProxy reports whether the download is of a node or of small data, by a quiet client.
+func (d *download) suitsProxy() bool {
+	return d.query == nil && !d.isBulk && (d.isNode || d.client.isSmall(d.selection.GetLength())) && d.client.isQuiet()
+}
+
+// requestFromProxy returns neither content nor an error if the next round is to go directly.
+func (d *download) requestFromProxy(call *retry.Call, tries *proxyTries) (content *buffer.Buffer, err error) {
+	client := d.client
+	err = client.retryThroughProxy(d.ctx, call, tries, d.getDeadline, func() (err error) {
+		if content, err = d.tryProxy(call); errors.Is(err, errcode.Overloaded) {
+			d.gate.recordRefusal(d.ctx)
+		}
+		return err
+	})
+	switch {
+	case err == nil:
+		d.recordContent()
+		return content, nil
+	case client.scheduler.Now() < d.getDeadline() && errors.Is(err, errcode.Overloaded):
+		// The backlog has dropped the download, or it was canceled.
+		return nil, err
+	case client.scheduler.Now() < d.getDeadline() || errors.Is(err, errNoProxy):
+		return nil, d.ctx.Err()
+	}
+	return nil, d.describeTimeout(err, err.Error())
+}
+
+func (d *download) tryProxy(call *retry.Call) (*buffer.Buffer, error) {
+	client, isLaterStep := d.client, d.gate != nil && !d.gate.isClosed()
+	request := &protocol.ProxyGetRequest{Block: protocol.NewGetBlockRequest(0, d.selection)}
+	request.Block.IsNode = d.isNode
+	var response *protocol.ProxyGetResponse
+	var payload *buffer.Buffer
+	err := client.tryProxy(d.ctx, call, d.getDeadline(), isLaterStep,
+		func(ctx context.Context, address string, timeout time.Duration) (err error) {
+			request.Timeout = int64(timeout)
+			response, payload, err = protocol.ProxyGet.CallWithPayload(ctx, client.caller, address, request, nil)
+			return err
+		})
+	if err = cmp.Or(err, response.GetError().Decode()); err != nil {
+		payload.Release()
+		return nil, err
+	}
+	return d.acceptPayload(cmp.Or(response.Block, &protocol.GetBlockResponse{}), payload)
+}
