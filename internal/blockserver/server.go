@@ -5,6 +5,7 @@ package blockserver
 import (
 	"context"
 	"log/slog"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -75,6 +76,9 @@ func New(options Options) *Server {
 		Address:   options.Address,
 		Machine:   options.Machine,
 		Rack:      options.Rack,
+		ObserveCollectorAnswer: func(isCurrent bool, deadline time.Duration) {
+			server.Collector.ObserveKeepaliveAnswer(isCurrent, deadline)
+		},
 	})
 	server.Collector = worker.New(worker.Options{
 		Scheduler:       options.Scheduler,

@@ -27,6 +27,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/metrics"
+	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 )
 
 // Names inside a replica's data directory.
@@ -165,6 +166,8 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
+	keepalives := liveness.New(liveness.Options{Scheduler: sched.System, Logger: slog.Default(), Catalog: catalog})
+	keepalives.RegisterHandlers(&mux)
 	registerCheckHandler(&mux, node.Node, caller, &server.NodeCheck.Clients, &server.NodeCheck.LeaderClock)
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
@@ -175,7 +178,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
 		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
-		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run),
+		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run), newInfallibleTask(keepalives.Run),
 		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
 }
 

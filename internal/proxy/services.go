@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 )
 
 // service is a part of the proxy that has a package of its own.
@@ -15,5 +16,7 @@ type service interface {
 
 // newServices may use p.options and p.Catalog.
 func (p *Proxy) newServices() []service {
-	return []service{}
+	return []service{
+		liveness.New(liveness.Options{Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog}),
+	}
 }

@@ -27,22 +27,22 @@ var methodsByCallers = map[string]string{
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,
-	"user admin catalog block-server removed unlisted": `Ping`,
+	"user admin catalog block-server removed unlisted": `Ping Watch`,
 	"user admin catalog block-server unlisted":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,
-	"user admin unlisted":                              `GetStatus`,
+	"user admin unlisted":                              `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
-		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
+		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
-		ForwardAuditRecord FlushAuditQueue`,
+		ForwardAuditRecord FlushAuditQueue SendKeepaliveSummary GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
-	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,
+	"block-server removed":          `ListClosedTransactions AuthorizeUpload SendKeepalive`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
 }
 

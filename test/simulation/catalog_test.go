@@ -20,6 +20,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 )
 
 const (
@@ -156,7 +157,12 @@ func (c *catalogHost) startServices() {
 		},
 		StateCheckInterval: stateCheckInterval,
 	})
-	c.startServer(process, server.Run, &server.NodeCheck.Clients, server.RegisterHandlers, started.registerHandlers)
+	keepalives := liveness.New(liveness.Options{
+		Scheduler: process, Logger: logger, Catalog: catalogclient.New(process, caller, []string{c.name}, catalogTimeout),
+	})
+	c.startServer(process, server.Run, &server.NodeCheck.Clients,
+		server.RegisterHandlers, keepalives.RegisterHandlers, started.registerHandlers)
+	process.Go(func() { keepalives.Run(context.Background()) })
 	process.Go(func() { panicOnError(server.StateCheck.WaitForDivergence(context.Background())) })
 }
 

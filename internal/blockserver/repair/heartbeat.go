@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/keepalive"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -23,7 +24,7 @@ const (
 	minHeartbeatGap = 20 * time.Millisecond
 	// maxSizeReportCount bounds the reports per heartbeat that changed only in size. Under load all of them do, and the
 	// leader of 1,200 servers would receive 900,000 a second.
-	maxSizeReportCount = 16
+	maxSizeReportCount = 32
 )
 
 // heartbeatLoop is the state of the goroutine that exchanges reports for assignments with the catalog leader.
@@ -39,6 +40,9 @@ type heartbeatLoop struct {
 	acknowledged map[*replica]report
 	// sizeCursor is the index in replicas at which the search for size reports resumes.
 	sizeCursor int
+	// acknowledgement is nil while the next heartbeat must be sent. viewVersion is that of its response.
+	acknowledgement *acknowledgement
+	viewVersion     uint64
 }
 
 func newHeartbeatLoop(service *Service, tasks *sched.Group) *heartbeatLoop {
@@ -51,7 +55,7 @@ func newHeartbeatLoop(service *Service, tasks *sched.Group) *heartbeatLoop {
 func (h *heartbeatLoop) run(ctx context.Context) {
 	var previousCode errcode.Code
 	for ctx.Err() == nil {
-		err := h.sendHeartbeat(ctx)
+		err := h.runStep(ctx)
 		if code := errcode.Classify(err); code != previousCode && ctx.Err() == nil {
 			if previousCode = code; err != nil {
 				h.options.Logger.Warn("heartbeat failed", "error", err)
@@ -60,6 +64,7 @@ func (h *heartbeatLoop) run(ctx context.Context) {
 		_, interval := h.getSettings()
 		start := h.options.Scheduler.Now()
 		if h.options.Scheduler.Wait(ctx, h.heartbeatRequested, interval) {
+			h.acknowledgement = nil
 			_ = sched.Sleep(ctx, h.options.Scheduler, start+minHeartbeatGap-h.options.Scheduler.Now()) // The loop tests ctx.
 		}
 	}
@@ -79,14 +84,40 @@ func (h *heartbeatLoop) startReplica(localStore *managedStore, partition block.P
 	return started
 }
 
-func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
+// runStep sends a heartbeat if one is due, and lets keepalives continue only while the leader knows the server's state.
+func (h *heartbeatLoop) runStep(ctx context.Context) (err error) {
 	h.followStoreSet(ctx)
+	request := h.buildRequest()
+	changed := h.addReports(request)
+	difference := h.acknowledgement.compareRequest(request)
+	if difference == urgentChange || h.isHeartbeatDue(request, difference) {
+		request.IsUrgent = request.IsUrgent || h.acknowledgement != nil && difference == urgentChange
+		err = h.sendHeartbeat(ctx, request, changed)
+	}
+	if h.acknowledgement == nil || h.acknowledgement.pacedInterval == 0 {
+		h.keepalives.Suspend()
+		return err
+	}
+	_, interval := h.getSettings()
+	h.keepalives.Renew(keepalive.Session{
+		Token: h.session, MapVersion: h.mapVersion, ViewVersion: h.viewVersion, Interval: interval,
+	})
+	return nil
+}
+
+// sendHeartbeat sends request, which has the reports of sent. They stop counting as acknowledged, because the leader
+// may apply the request although the response is lost.
+func (h *heartbeatLoop) sendHeartbeat(
+	ctx context.Context, request *protocol.ServerHeartbeatRequest, sent map[*replica]report,
+) error {
 	var highestRevision uint64
 	for _, localStore := range h.listStores() {
 		highestRevision = max(highestRevision, localStore.GetRevision())
 	}
-	request := h.buildRequest()
-	sent := h.addReports(request)
+	for replica := range sent {
+		delete(h.acknowledged, replica)
+	}
+	h.acknowledgement = nil
 	sentAt := h.options.Scheduler.Now()
 	response, err := catalogclient.Call(ctx, h.options.Catalog, protocol.SendServerHeartbeat, request)
 	switch {
@@ -112,7 +143,13 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	h.updateStores(ctx, response)
 	h.applySettings(response)
 	h.applyMap(response)
-	h.upDeadline.Store(new(sentAt + upHeartbeatCount*max(time.Duration(response.HeartbeatInterval), minUpInterval)))
+	h.viewVersion = response.ViewVersion
+	h.acknowledgement = &acknowledgement{request, sentAt, time.Duration(response.PacedInterval)}
+	h.keepalives.RecordDirectAnswer(sentAt)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.recordContact(sentAt)
+	h.heartbeatAnswerTime = h.options.Scheduler.Now()
 	return nil
 }
 
@@ -144,6 +181,7 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		MapVersion:           h.mapVersion,
 		Registration:         registration,
 		AcceptsRefusedStores: true,
+		SupportsKeepalives:   true,
 		IncompletePartitions: h.listLossQueries(),
 	}
 	for _, entry := range options.Stores.ListEntries() {
@@ -178,8 +216,7 @@ func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 	return result
 }
 
-// addReports adds the reports that differ from the acknowledged ones, and returns them. They stop counting as
-// acknowledged, because the leader may apply the request although the response is lost.
+// addReports adds the reports that differ from the acknowledged ones, and returns them.
 func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map[*replica]report {
 	sent := map[*replica]report{}
 	sizeReportCount := 0
@@ -199,7 +236,6 @@ func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map
 			continue
 		}
 		sent[replica] = current
-		delete(h.acknowledged, replica)
 		request.Reports = append(request.Reports, current.encode(replica))
 	}
 	return sent
@@ -210,7 +246,6 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	defer h.mutex.Unlock()
 	previous := h.settings
 	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
-	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
 	h.lostBlockPartitions, h.relayAddresses = response.LostBlockPartitions, response.RelayAddresses
 	if h.settings != previous {
 		for _, localStore := range h.listStores() {

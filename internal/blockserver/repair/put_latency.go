@@ -34,7 +34,7 @@ func (a *latencyAverage) addSample(latency time.Duration, err error) {
 	}
 }
 
-// takeReport is called once for each heartbeat.
+// takeReport is called once in each heartbeat interval, and for each early heartbeat.
 func (a *latencyAverage) takeReport() (mean, minimum int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

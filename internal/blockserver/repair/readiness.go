@@ -56,8 +56,15 @@ func (s *Service) listMemberships(localStore *managedStore) (partitions []block.
 	return partitions
 }
 
-// The leader counts a server as up for upHeartbeatCount intervals of at least minUpInterval after its heartbeat.
-const upHeartbeatCount, minUpInterval = 3, 500 * time.Millisecond
+// recordContact notes the leader's answer to a request of sendTime, by which the server has the current cluster map. It
+// requires the mutex.
+func (s *Service) recordContact(sendTime time.Duration) {
+	s.contactDeadline = s.options.Scheduler.Now() + max(maxMissedHeartbeatCount*s.heartbeatInterval, minReadinessTimeout)
+	deadline := sendTime + protocol.ComputeLivenessTimeout(s.heartbeatInterval)
+	if previous := s.upDeadline.Load(); previous == nil || deadline > *previous {
+		s.upDeadline.Store(&deadline)
+	}
+}
 
 // MayCountAsDown reports whether the catalog may have replaced this server's stores without its knowledge.
 func (s *Service) MayCountAsDown() bool {

@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/keepalive"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -43,6 +44,8 @@ type Options struct {
 	Name, Address, Machine, Rack string
 	// BytesPerSecond limits the repair traffic into each store. 0 selects 128 MiB/s.
 	BytesPerSecond int64
+	// ObserveCollectorAnswer, if not nil, receives each KeepaliveAnswer.IsCollectorCurrent and the time when it expires.
+	ObserveCollectorAnswer func(isCurrent bool, deadline time.Duration)
 }
 
 // Statistics counts the work of this process.
@@ -66,6 +69,9 @@ type Service struct {
 	// upDeadline is the time until which the leader counts the server as up. It is nil before the first heartbeat.
 	upDeadline     atomic.Pointer[time.Duration]
 	listingPermits *sched.Semaphore
+	keepalives     *keepalive.Sender
+	// keepaliveAnswerTime is when the latest keepalive that the leader has answered was sent, or nil.
+	keepaliveAnswerTime atomic.Pointer[time.Duration]
 
 	// mutex also guards the shared fields of each store and replica.
 	mutex             sync.Mutex
@@ -74,6 +80,8 @@ type Service struct {
 	statistics        Statistics
 	// contactDeadline is when the leader's last answer stops counting for CheckReadiness.
 	contactDeadline time.Duration
+	// heartbeatAnswerTime is when the latest response to a heartbeat arrived.
+	heartbeatAnswerTime time.Duration
 	// lossQueries has the time of the latest IsLossConfirmed of each partition, and lostBlockPartitions the answer.
 	lossQueries         map[uint32]time.Duration
 	lostBlockPartitions []uint32
@@ -121,6 +129,10 @@ func NewService(options Options) *Service {
 		listingPermits: sched.NewSemaphore(options.Scheduler, maxConcurrentListings),
 		settings:       settings.Default(), heartbeatInterval: initialHeartbeatInterval,
 	}
+	s.keepalives = keepalive.NewSender(keepalive.Options{
+		Scheduler: options.Scheduler, Caller: options.Caller, Directory: options.Catalog,
+		Name: options.Name, Rack: options.Rack, ObserveAnswer: s.observeKeepaliveAnswer,
+	})
 	s.stores.Store(new([]*managedStore))
 	return s
 }
@@ -130,6 +142,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	rpc.Handle(mux, protocol.ListPartition, s.handleListPartition)
 	rpc.HandleWithPayload(mux, protocol.CopyBlocks, s.handleCopyBlocks)
+	s.keepalives.RegisterHandlers(mux)
 }
 
 // Run returns once ctx has ended and none of the service's goroutines uses a store any more.
@@ -141,6 +154,10 @@ func (s *Service) Run(ctx context.Context) {
 				localStore.CheckForStall()
 			}
 		}
+		return nil
+	})
+	tasks.Go(func() error {
+		s.keepalives.Run(ctx)
 		return nil
 	})
 	newHeartbeatLoop(s, tasks).run(ctx)

@@ -137,6 +137,8 @@ func TestServerKnowsBeforeTheLeaderThatItMayCountAsDown(t *testing.T) {
 		isolated := c.Servers[0]
 		require.False(t, isolated.Services.Repair.MayCountAsDown())
 		c.refuseCalls(protocol.SendServerHeartbeat.Descriptor, isolated)
+		c.refuseCalls(protocol.SendKeepalive.Descriptor, isolated)
+		c.refuseCalls(protocol.GetKeepalive.Descriptor, nil)
 		c.waitUntil("the server is down", func() bool { return slices.Contains(c.listAlertNames(), "block_server_down") })
 		require.True(t, isolated.Services.Repair.MayCountAsDown())
 	})

@@ -22,6 +22,6 @@ func TestWorkerThatMissedAServerGetsNoShardOfTheNextCycle(t *testing.T) {
 		Outcome: &protocol.ShardOutcome{UnreachableServers: []string{"b", "c"}},
 	}).Failure)
 	r.assignShards(shards, 0, time.Minute)
-	require.Nil(t, r.getAssignment("a"))
-	require.NotNil(t, r.getAssignment("d"))
+	require.Nil(t, r.workers["a"].shard)
+	require.NotNil(t, r.workers["d"].shard)
 }

@@ -40,10 +40,12 @@ type registry struct {
 }
 
 type workerState struct {
-	report   *protocol.PollGCRequest
-	pollTime time.Duration
-	progress sweepProgress
-	shard    *protocol.ShardID
+	report *protocol.PollGCRequest
+	// directive is the answer to report.
+	directive *protocol.PollGCResponse
+	pollTime  time.Duration
+	progress  sweepProgress
+	shard     *protocol.ShardID
 	// startTime is when shard was assigned.
 	startTime time.Duration
 	// failedCycle is the newest cycle in which an attempt of this worker failed.
@@ -125,13 +127,13 @@ func (r *registry) listByRank() []*workerState {
 	})
 }
 
-func (r *registry) getAssignment(address string) *protocol.ShardID {
+// completeDirective adds the worker's shard to directive, and records it as what the worker knows.
+func (r *registry) completeDirective(address string, directive *protocol.PollGCResponse) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if worker := r.workers[address]; worker != nil {
-		return worker.shard
+		directive.Shard, worker.directive = worker.shard, directive
 	}
-	return nil
 }
 
 // listReports returns each reachable worker's latest poll, which the caller must not modify.

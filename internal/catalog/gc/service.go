@@ -153,14 +153,20 @@ func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCReques
 			s.assignShards(reader)
 		}
 	}
+	directive := s.buildDirective(reader, control)
+	workers.completeDirective(request.Address, directive)
+	return directive, nil
+}
+
+// buildDirective returns the answer to the poll of a worker without a shard.
+func (s *Service) buildDirective(reader state.Reader, control *gcpb.Control) *protocol.PollGCResponse {
 	return &protocol.PollGCResponse{
 		PollInterval:  int64(s.getPollInterval(reader)),
-		Shard:         workers.getAssignment(request.Address),
 		MarkRate:      control.MarkRate,
 		Paused:        control.Paused,
 		ReleasedCycle: control.ReleasedCycle,
 		DryRunCycle:   control.DryRunCycle,
-	}, nil
+	}
 }
 
 // getPollInterval derives the period of the workers' polls, and thereby every timeout of the collector.

@@ -18,9 +18,11 @@ import (
 )
 
 const (
-	// A block server that passes is checked once in roundsPerPass rounds, and any other in every round.
+	// A block server that passes is checked once in roundsPerPass rounds, or in as many as maxChecksPerRound requires. Any
+	// other is checked in every round.
 	defaultRoundInterval = 2 * time.Second
 	roundsPerPass        = 4
+	maxChecksPerRound    = 32
 	checkTimeout         = 4 * time.Second
 	// Catalog replicas are checked more often, because every client waits while the leader has a bad link.
 	replicaRoundInterval = 500 * time.Millisecond
@@ -135,8 +137,9 @@ func (s *Service) newLoop(interval time.Duration, runRound func(ctx context.Cont
 
 func (s *Service) checkBlockServers(ctx context.Context, nodes []*protocol.NodeStatus, round int) {
 	candidates, group := s.listPeerAddresses(nodes), sched.NewGroup(s.options.Scheduler, 0)
+	roundCount := max(roundsPerPass, len(nodes)/maxChecksPerRound)
 	for index, node := range nodes {
-		isDue := (index+round)%roundsPerPass == 0 || s.getResult(node.Address).failureCount > 0
+		isDue := (index+round)%roundCount == 0 || s.getResult(node.Address).failureCount > 0
 		if node.Up && node.Role != catalogRole && isDue {
 			s.startCheck(ctx, group, node.Address, choosePeers(candidates, node.Address, index))
 		}

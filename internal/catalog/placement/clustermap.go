@@ -34,8 +34,11 @@ type serverEntry struct {
 	stores []*storeEntry
 	// contact is nil until the server's first heartbeat of this term.
 	contact *contact
-	// isSilentSinceRemoval is true from a removal request until the server's next heartbeat or the end of the term.
+	// isSilentSinceRemoval is true from a removal request at removalTime until a later contact or the end of the term.
 	isSilentSinceRemoval bool
+	removalTime          time.Duration
+	// isProbed is true while the monitor probes the server for its silence.
+	isProbed bool
 	// isRemovalForced permits giving up last copies. It lasts until the server reports anew, or the term ends.
 	isRemovalForced bool
 	outages         outageHistory

@@ -21,6 +21,8 @@ const (
 	scanGapFactor = 4
 	// maxScanGap keeps a stall of the process during a scan from being multiplied by scanGapFactor.
 	maxScanGap = 750 * time.Millisecond
+	// passPeriodPerPartition keeps the passes that no event has started to about 3% of a core.
+	passPeriodPerPartition = 50 * time.Microsecond
 	// downtimeRecordCount is how many times an outage is recorded in the log before it reaches repair_delay.
 	downtimeRecordCount = 64
 )
@@ -35,16 +37,17 @@ func newProposal[Request any](command state.Command[Request, protocol.Empty], re
 	}
 }
 
-// RunLeader runs the controller until ctx ends.
+// RunLeader runs the controller and the monitor until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.endTerm()
-	probes := sched.NewGroup(s.options.Scheduler, 0)
-	defer func() { _ = probes.Wait() }() // No probe returns an error.
+	sched.RunAll(ctx, s.options.Scheduler, s.runController, s.runMonitor)
+}
+
+func (s *Service) runController(ctx context.Context) {
 	scheduler := s.options.Scheduler
 	for ctx.Err() == nil {
 		start := scheduler.Now()
 		proposals, err := s.planPass()
-		s.startProbes(ctx, probes)
 		gap := max(minPassGap, computeScanGap(scheduler.Now()-start))
 		for index := 0; index < len(proposals) && err == nil; index++ {
 			if err = proposals[index](ctx, s.options.Database); err == nil {
@@ -68,7 +71,7 @@ func computeScanGap(scanDuration time.Duration) time.Duration {
 func (s *Service) getNextPassTime(previousStart time.Duration) time.Duration {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	next := previousStart + s.detector.interval
+	next := previousStart + max(s.detector.interval, time.Duration(len(s.clusterMap.partitions))*passPeriodPerPartition)
 	if s.growthDeadline > previousStart {
 		return min(next, s.growthDeadline)
 	}
@@ -80,8 +83,7 @@ func (s *Service) endTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.detector.isLeading = false
-	s.detector.downServers, s.detector.downAddresses, s.detector.downStores = nil, nil, nil
-	s.detector.faultyServers, s.summary = nil, nil
+	s.detector.serverLists, s.summary = serverLists{}, nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {
 		s.clusterMap.clearReports(server)
@@ -94,9 +96,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 	err = s.options.Database.ReadLocal(func(reader state.Reader) error {
 		unlock := s.lockMap(reader)
 		now := s.options.Scheduler.Now()
-		s.detector.recordActivity(s.clusterMap.servers, now)
-		s.detector.updateDownServers(s.clusterMap.servers, now)
-		s.detector.faultyServers = s.listFaultyServers(now)
+		s.updateLiveness(now)
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
 		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores)
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()

@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -54,7 +55,7 @@ func (s *Service) handleHeartbeat(
 		case !s.admitHeartbeat(request):
 			response = &protocol.ServerHeartbeatResponse{Session: s.sessions[name].offeredToken, Revision: reader.Revision()}
 		case server != nil && proto.Equal(server.row.Registration, request.Registration):
-			s.recordHeartbeat(server, request)
+			s.recordHeartbeat(reader, server, request)
 			response = s.buildHeartbeatResponse(reader, server, request)
 			s.sessions[name].refusal = nil
 		default:
@@ -100,7 +101,7 @@ func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool 
 
 func (s *storeEntry) isRegistered() bool { return slices.Contains(s.server.stores, s) }
 
-func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerHeartbeatRequest) {
+func (s *Service) recordHeartbeat(reader state.Reader, server *serverEntry, request *protocol.ServerHeartbeatRequest) {
 	s.statistics.HeartbeatCount++
 	now := s.options.Scheduler.Now()
 	if s.detector.isLeading {
@@ -114,8 +115,10 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 	if request.MapVersion == 0 {
 		s.clusterMap.clearReports(server)
 	}
-	s.recordContact(server, request, now)
-	server.isSilentSinceRemoval = false
+	s.recordContact(server, &contact{
+		time: now, storeErrors: request.StoreErrors, registration: request.Registration, session: request.Session,
+		sendsKeepalives: request.SupportsKeepalives && state.GetLevel(reader) >= feature.Level3,
+	})
 	// A server also reports its offline stores, which may be images of another server's store, or have moved there.
 	for _, usage := range request.Usage {
 		if store := s.clusterMap.storesByID[usage.Store]; store != nil && store.server == server {
@@ -138,20 +141,26 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 func (s *Service) buildHeartbeatResponse(
 	reader state.Reader, server *serverEntry, request *protocol.ServerHeartbeatRequest,
 ) *protocol.ServerHeartbeatResponse {
-	return &protocol.ServerHeartbeatResponse{
+	view := s.updateView(reader)
+	response := &protocol.ServerHeartbeatResponse{
 		Session:             request.Session,
 		Revision:            reader.Revision(),
 		MapVersion:          s.clusterMap.version,
 		Assignments:         s.clusterMap.listAssignments(server, request.MapVersion),
 		LostBlockPartitions: s.filterLostBlockPartitions(request.IncompletePartitions),
-		DownServers:         s.detector.downServers,
-		FaultyServers:       s.detector.faultyServers,
-		DownStores:          s.detector.downStores,
-		RelayAddresses:      s.detector.relayAddresses,
-		HeartbeatInterval:   int64(s.detector.interval),
-		Settings:            s.settings.Encode(),
-		FeatureLevel:        state.GetLevel(reader).Encode(),
+		DownServers:         view.downServers,
+		FaultyServers:       view.faultyServers,
+		DownStores:          view.downStores,
+		RelayAddresses:      view.relayAddresses,
+		HeartbeatInterval:   int64(view.interval),
+		Settings:            view.settings.Encode(),
+		FeatureLevel:        view.level.Encode(),
+		ViewVersion:         view.version,
 	}
+	if server.contact.sendsKeepalives {
+		response.PacedInterval = int64(s.getPacedInterval())
+	}
+	return response
 }
 
 func (s *Service) handleGetInitialSweepState(

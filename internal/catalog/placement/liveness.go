@@ -15,20 +15,19 @@ import (
 // maxListedRelayCount is the number of servers above which each shares partitions with enough others to find relays.
 const maxListedRelayCount = 64
 
-const (
-	// maxDefaultHeartbeatInterval and missedHeartbeatLimit make status show a killed server within 2 s.
-	maxDefaultHeartbeatInterval = 500 * time.Millisecond
-	missedHeartbeatLimit        = 3
-	serverPollInterval          = 50 * time.Millisecond
-)
+const serverPollInterval = 50 * time.Millisecond
 
-// contact is a server's latest heartbeat.
+// contact is a server's latest heartbeat or keepalive.
 type contact struct {
 	time         time.Duration
 	storeErrors  []string
 	registration *protocol.ServerRegistration
 	session      uint64
 	timeout      time.Duration
+	// A server that sendsKeepalives is down only after its silence hasFailedProbe, because its proxies may have failed.
+	sendsKeepalives, hasFailedProbe bool
+	// hasOverdueHeartbeat means that the server's reports may be out of date.
+	hasOverdueHeartbeat bool
 	// mayBeStale means that the session resumed at resumeTime, and that no heartbeat has arrived clearly later. Those of a
 	// server that has stopped may have been queued in the network, or while this leader was paused.
 	mayBeStale bool
@@ -54,21 +53,21 @@ func (s *Service) recordArrival(request *protocol.ServerHeartbeatRequest) (finis
 	}
 }
 
-func (s *Service) recordContact(server *serverEntry, request *protocol.ServerHeartbeatRequest, now time.Duration) {
-	previous, wasUp := server.contact, s.detector.isUp(server, now)
-	server.contact = &contact{
-		time: now, storeErrors: request.StoreErrors, registration: request.Registration, session: request.Session,
-		timeout: s.detector.getTimeout(),
-	}
+// recordContact completes latest, and makes it the server's contact.
+func (s *Service) recordContact(server *serverEntry, latest *contact) {
+	previous, wasUp := server.contact, s.detector.isUp(server, s.options.Scheduler.Now())
 	switch {
-	case previous == nil || previous.session != request.Session: // Opening a session takes a round trip.
+	case previous == nil || previous.session != latest.session: // Opening a session takes a round trip.
 	case !wasUp || previous.time < s.detector.listeningSince:
-		server.contact.mayBeStale, server.contact.resumeTime = true, now
-	case previous.mayBeStale && now-previous.resumeTime < s.detector.interval/2:
-		server.contact.mayBeStale, server.contact.resumeTime = true, previous.resumeTime
+		latest.mayBeStale, latest.resumeTime = true, latest.time
+	case previous.mayBeStale && latest.time-previous.resumeTime < s.detector.interval/2:
+		latest.mayBeStale, latest.resumeTime = true, previous.resumeTime
 	}
-	server.contact.seenAt.Store(int64(now))
-	s.contacts.Store(request.Registration.Name, server.contact)
+	latest.timeout = s.detector.getTimeout()
+	latest.seenAt.Store(int64(latest.time))
+	server.contact = latest
+	server.isSilentSinceRemoval = server.isSilentSinceRemoval && latest.time < server.removalTime
+	s.contacts.Store(latest.registration.Name, latest)
 }
 
 // measureSilence returns the time since the server was last known to be running.
@@ -79,7 +78,7 @@ func (c *contact) measureSilence(now time.Duration) time.Duration {
 	return now - time.Duration(c.seenAt.Load())
 }
 
-// failureDetector derives each server's liveness from the time of its latest heartbeat.
+// failureDetector derives each server's liveness from the time of its latest contact.
 type failureDetector struct {
 	interval     time.Duration
 	isLeading    bool
@@ -88,14 +87,11 @@ type failureDetector struct {
 	listeningSince time.Duration
 	// inheritedDowntimes are the outages that earlier leaders had recorded by listeningSince.
 	inheritedDowntimes map[*serverEntry]time.Duration
-	// downServers and faultyServers have sorted names. These lists are replaced and never modified.
-	downServers, faultyServers, downAddresses, relayAddresses []string
-	// downStores is ServerHeartbeatResponse.DownStores.
-	downStores []uint64
+	serverLists
 }
 
 func (d *failureDetector) getTimeout() time.Duration {
-	return missedHeartbeatLimit * max(d.interval, maxDefaultHeartbeatInterval)
+	return protocol.ComputeLivenessTimeout(d.interval)
 }
 
 // recordActivity notes that this leader is running. At the start of a term, and after a stall,
@@ -166,7 +162,14 @@ func (s *Service) WaitForServers(ctx context.Context) error {
 }
 
 func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
-	return server.contact != nil && server.contact.measureSilence(now) <= d.getTimeout()
+	latest := server.contact
+	return latest != nil &&
+		(latest.measureSilence(now) <= d.getTimeout() || latest.sendsKeepalives && !latest.hasFailedProbe)
+}
+
+// hasOverdueHeartbeat reports whether the server's stores may have changed since its reports.
+func (e *serverEntry) hasOverdueHeartbeat() bool {
+	return e.contact != nil && e.contact.hasOverdueHeartbeat
 }
 
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {

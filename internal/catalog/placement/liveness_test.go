@@ -21,6 +21,8 @@ func (l stalledLog) ReadBarrier(ctx context.Context) error {
 	return ctx.Err()
 }
 
+const missedHeartbeatLimit = 3
+
 func TestStalledApplierCountsOnlySilentServersAsDown(t *testing.T) {
 	h := newHarness(t, 4, 1)
 	log, results := stalledLog{state.NewLocalLog(h.machine), make(chan struct{})}, make(chan error)

@@ -37,7 +37,7 @@ func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 	}
 	// A registration is applied before the store errors and reports of its heartbeat are recorded.
 	return len(server.contact.storeErrors) > 0 || slices.ContainsFunc(server.stores, (*storeEntry).isOpening) ||
-		!proto.Equal(server.contact.registration, server.row.Registration)
+		server.hasOverdueHeartbeat() || !proto.Equal(server.contact.registration, server.row.Registration)
 }
 
 // hasListedEveryCopy reports whether each member has copied what any store that reports the partition has.

@@ -8,8 +8,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// probeHeartbeatCount is the time between two probes of a server, in heartbeat intervals.
-const probeHeartbeatCount = 6
+// pingIntervalCount is the longest time between two pings of a server, in paced intervals.
+const pingIntervalCount = 6
 
 // probeState says whether the leader can connect to a server. A heartbeat shows only the opposite direction.
 type probeState struct {
@@ -20,41 +20,37 @@ type probeState struct {
 	failingSince time.Duration
 }
 
-// startProbes pings the servers that are up and due.
-func (s *Service) startProbes(ctx context.Context, probes *sched.Group) {
-	s.mutex.Lock()
-	now, timeout := s.options.Scheduler.Now(), s.detector.getTimeout()
-	var tasks []func() error
+// planPings returns a ping for each server that is up and due. It requires the mutex.
+func (s *Service) planPings(now time.Duration) (tasks []func(context.Context)) {
+	timeout, period := s.detector.getTimeout(), pingIntervalCount*s.getPacedInterval()
 	for _, server := range s.clusterMap.servers {
 		probe, address := &server.probe, server.row.Registration.Address
 		if !probe.isRunning && now >= probe.nextTime && s.detector.isUp(server, now) {
 			probe.isRunning = true
-			tasks = append(tasks, func() error {
-				s.runProbe(ctx, probe, address, timeout)
-				return nil
-			})
+			tasks = append(tasks, func(ctx context.Context) { s.pingServer(ctx, probe, address, timeout, period) })
 		}
 	}
-	s.mutex.Unlock()
-	for _, task := range tasks {
-		probes.Go(task)
-	}
+	return tasks
 }
 
-func (s *Service) runProbe(ctx context.Context, probe *probeState, address string, timeout time.Duration) {
+func (s *Service) pingServer(ctx context.Context, probe *probeState, address string, timeout, period time.Duration) {
 	start := s.options.Scheduler.Now()
-	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, timeout)
-	defer cancel()
-	_, err := protocol.Ping.Call(ctx, s.options.Caller, address, &protocol.Empty{})
+	isConclusive, err := s.runProbe(ctx, timeout, func(ctx context.Context) error {
+		_, err := protocol.Ping.Call(ctx, s.options.Caller, address, &protocol.Empty{})
+		return err
+	})
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil {
-		probe.nextTime = start + probeHeartbeatCount*s.detector.interval
-	} else if probe.err == nil {
-		probe.failingSince = start
+	probe.isRunning = false
+	switch {
+	case err == nil || !isConclusive:
+		probe.err, probe.nextTime = nil, start+sched.Backoff{Initial: period, Limit: period}.DrawDelay(s.options.Scheduler, 0)
+	case probe.err == nil:
+		probe.err, probe.failingSince = err, start
+	default:
+		probe.err = err
 	}
-	probe.isRunning, probe.err = false, err
 }
 
 // isUnreachable reports whether probes have kept failing while server sent heartbeats.

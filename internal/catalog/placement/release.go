@@ -28,7 +28,8 @@ func (p *partitionEntry) planFormerMemberUpdate(
 		return nil
 	}
 	isDown := func(replica *replicaEntry) bool {
-		return !replica.store.isRegistered() || stores[replica.store.index].Liveness != policy.Up
+		return !replica.store.isRegistered() || stores[replica.store.index].Liveness != policy.Up ||
+			replica.store.server.hasOverdueHeartbeat()
 	}
 	update := p.newUpdate()
 	for _, replica := range p.unlisted {

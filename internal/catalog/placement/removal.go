@@ -31,7 +31,7 @@ func (s *Service) handleSetServerState(
 	err := s.readLocalMap(func(state.Reader) error {
 		if server := s.clusterMap.serversByName[request.Name]; server != nil && s.detector.isLeading {
 			server.isSilentSinceRemoval = request.State == protocol.ServerState_SERVER_STATE_REMOVED
-			server.isRemovalForced = request.Force
+			server.isRemovalForced, server.removalTime = request.Force, s.options.Scheduler.Now()
 		}
 		return nil
 	})
@@ -108,7 +108,7 @@ func (s *Service) countLastCopies(server *serverEntry, since time.Duration) (cou
 	isIntact := func(replica *replicaEntry) bool {
 		holder, report := replica.store.server, replica.report
 		return holder != server && s.detector.isUp(holder, now) && holder.hasContactSince(since) &&
-			report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited
+			!holder.hasOverdueHeartbeat() && report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited
 	}
 	for _, store := range server.stores {
 		for id := range store.replicas {

@@ -39,6 +39,8 @@ type Options struct {
 	GetReleasedSweepState func(state.Reader) frontier.SweepState
 	// ListFaultDurations returns, by address, how long a server that is up has been unable to work with the others.
 	ListFaultDurations func() map[string]time.Duration
+	// NewWorkerCheck is that of the garbage collector.
+	NewWorkerCheck func(state.Reader) func(address string) bool
 	// PollInterval is the period of the controller and of every block server's heartbeats. 0 derives it from the settings.
 	PollInterval time.Duration
 	// ReplicasPerStore is the mean number of partition replicas on a store. 0 selects policy.ReplicasPerStore.
@@ -66,6 +68,7 @@ type Service struct {
 	clusterMap *clusterMap
 	settings   settings.Settings
 	detector   failureDetector
+	view       view
 	sessions   map[string]*session
 	// growthDeadline is the time until which further new stores are expected.
 	growthDeadline time.Duration
@@ -89,6 +92,7 @@ func NewService(options Options) *Service {
 // RegisterHandlers adds the service's methods to mux.
 func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SendServerHeartbeat, s.handleHeartbeat)
+	rpc.Handle(mux, protocol.SendKeepaliveSummary, s.handleKeepaliveSummary)
 	rpc.Handle(mux, protocol.GetInitialSweepState, s.handleGetInitialSweepState)
 	rpc.Handle(mux, protocol.GetRoutes, s.handleGetRoutes)
 	rpc.Handle(mux, protocol.GetRouteTable, s.handleGetRouteTable)
@@ -123,7 +127,7 @@ func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 	s.settings = s.options.GetSettings(reader)
 	s.detector.interval = s.options.PollInterval
 	if s.detector.interval == 0 {
-		s.detector.interval = min(s.settings.PollInterval(), maxDefaultHeartbeatInterval)
+		s.detector.interval = min(s.settings.PollInterval(), protocol.DefaultHeartbeatInterval)
 	}
 	return s.mutex.Unlock
 }

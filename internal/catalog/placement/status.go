@@ -134,7 +134,8 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 		if s.detector.isUnreachable(server) {
 			info.ProbeError = server.probe.err.Error()
 		}
-		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == "" && !server.contact.mayBeStale
+		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == "" && !server.contact.mayBeStale &&
+			!server.hasOverdueHeartbeat()
 	} else {
 		info.Refusal = s.getRefusal(info.Registration.Name)
 		if info.State == protocol.ServerState_SERVER_STATE_REMOVED && !server.isRemovalForced {

@@ -156,6 +156,7 @@ func New(options Options) *Server {
 		GetSettings:           namespace.GetSettings,
 		GetReleasedSweepState: options.GetReleasedSweepState,
 		ListFaultDurations:    server.NodeCheck.ListFaultDurations,
+		NewWorkerCheck:        func(reader state.Reader) func(string) bool { return server.Collector.NewWorkerCheck(reader) },
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
 	})

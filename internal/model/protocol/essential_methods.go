@@ -10,6 +10,7 @@ func IsEssential(method *rpc.Descriptor) bool {
 		FoldPatches.Descriptor, WaitForTurn.Descriptor, GetRoutes.Descriptor, GetWritablePartitions.Descriptor,
 		SendServerHeartbeat.Descriptor, ListRoutes.Descriptor, ListRevocations.Descriptor, AuthorizeUpload.Descriptor,
 		PollGC.Descriptor, ScanShard.Descriptor, GetSweepPlan.Descriptor, ReadNodes.Descriptor, DeliverChunk.Descriptor,
+		SendKeepaliveSummary.Descriptor,
 		PutBlocks.Descriptor, ReservePut.Descriptor, GetBlock.Descriptor, ListPartition.Descriptor, CopyBlocks.Descriptor:
 		return true
 	}

@@ -609,8 +609,10 @@ type ServerHeartbeatRequest struct {
 	AcceptsRefusedStores bool `protobuf:"varint,20,opt,name=accepts_refused_stores,json=acceptsRefusedStores,proto3" json:"accepts_refused_stores,omitempty"`
 	// The partitions in which a store of this server has recently lacked a requested block.
 	IncompletePartitions []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_partitions,json=incompletePartitions,proto3" json:"incomplete_partitions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The server sends keepalives if the response has a paced_interval, which v0.3.0 does not.
+	SupportsKeepalives bool `protobuf:"varint,22,opt,name=supports_keepalives,json=supportsKeepalives,proto3" json:"supports_keepalives,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatRequest) Reset() {
@@ -718,6 +720,13 @@ func (x *ServerHeartbeatRequest) GetIncompletePartitions() []uint32 {
 		return x.IncompletePartitions
 	}
 	return nil
+}
+
+func (x *ServerHeartbeatRequest) GetSupportsKeepalives() bool {
+	if x != nil {
+		return x.SupportsKeepalives
+	}
+	return false
 }
 
 // PartitionAssignment is one store's view of a partition's entry in the cluster map.
@@ -858,6 +867,11 @@ type ServerHeartbeatResponse struct {
 	RelayAddresses []string `protobuf:"bytes,31,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
 	// The sorted names of the servers that send heartbeats, and count as down after failing their checks for repair_delay.
 	FaultyServers []string `protobuf:"bytes,32,rep,name=faulty_servers,json=faultyServers,proto3" json:"faulty_servers,omitempty"`
+	// If nonzero, the server sends keepalives, and a heartbeat only for a change. One that is not urgent follows the
+	// previous heartbeat by at least this many nanoseconds.
+	PacedInterval int64 `protobuf:"varint,33,opt,name=paced_interval,json=pacedInterval,proto3" json:"paced_interval,omitempty"`
+	// Changes with the lists of servers and stores, the settings, the interval and the feature level.
+	ViewVersion   uint64 `protobuf:"fixed64,34,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -981,6 +995,20 @@ func (x *ServerHeartbeatResponse) GetFaultyServers() []string {
 		return x.FaultyServers
 	}
 	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetPacedInterval() int64 {
+	if x != nil {
+		return x.PacedInterval
+	}
+	return 0
+}
+
+func (x *ServerHeartbeatResponse) GetViewVersion() uint64 {
+	if x != nil {
+		return x.ViewVersion
+	}
+	return 0
 }
 
 type GetInitialSweepStateRequest struct {
@@ -1651,7 +1679,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\x12+\n" +
 	"\x11unavailable_count\x18\t \x01(\x03R\x10unavailableCount\x12!\n" +
 	"\fis_unaudited\x18\n" +
-	" \x01(\bR\visUnaudited\"\xdf\x03\n" +
+	" \x01(\bR\visUnaudited\"\x90\x04\n" +
 	"\x16ServerHeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
@@ -1664,7 +1692,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\areports\x18\b \x03(\v2\x19.cowstore.PartitionReportR\areports\x12\x1b\n" +
 	"\tis_urgent\x18\t \x01(\bR\bisUrgent\x124\n" +
 	"\x16accepts_refused_stores\x18\x14 \x01(\bR\x14acceptsRefusedStores\x123\n" +
-	"\x15incomplete_partitions\x18\x15 \x03(\rR\x14incompletePartitions\"\x9a\x04\n" +
+	"\x15incomplete_partitions\x18\x15 \x03(\rR\x14incompletePartitions\x12/\n" +
+	"\x13supports_keepalives\x18\x16 \x01(\bR\x12supportsKeepalives\"\x9a\x04\n" +
 	"\x13PartitionAssignment\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x126\n" +
@@ -1689,7 +1718,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\x9c\x05\n" +
+	"\bRELEASED\x10\x03\"\xe6\x05\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1705,7 +1734,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\vdown_stores\x18\x1e \x03(\x06R\n" +
 	"downStores\x12'\n" +
 	"\x0frelay_addresses\x18\x1f \x03(\tR\x0erelayAddresses\x12%\n" +
-	"\x0efaulty_servers\x18  \x03(\tR\rfaultyServers\x1a@\n" +
+	"\x0efaulty_servers\x18  \x03(\tR\rfaultyServers\x12%\n" +
+	"\x0epaced_interval\x18! \x01(\x03R\rpacedInterval\x12!\n" +
+	"\fview_version\x18\" \x01(\x06R\vviewVersion\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +

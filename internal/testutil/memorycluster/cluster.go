@@ -11,11 +11,13 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
@@ -43,6 +45,8 @@ type Cluster struct {
 	log      leaderLog
 	handlers *handlerGroup
 	stopTerm func()
+	// keepalives is the proxy that Leader embeds.
+	keepalives *liveness.Service
 }
 
 // New returns a Cluster with a running catalog and no block server. The caller closes it.
@@ -80,12 +84,18 @@ func (c *Cluster) StartLeader() {
 	c.Leader = catalogserver.New(options)
 	mux := new(rpc.Mux)
 	c.Leader.RegisterHandlers(mux)
+	c.keepalives = liveness.New(liveness.Options{Scheduler: c.Scheduler, Logger: c.Logger, Catalog: options.Catalog})
+	c.keepalives.RegisterHandlers(mux)
 	if !c.options.UsesPlacement {
 		mux.Wrap(c.serveFixedMap)
 	}
 	mux.Wrap(c.handlers.wrapHandler)
 	c.Network.Attach(blocklayer.CatalogAddress, mux)
-	c.stopTerm = blocklayer.StartTask(c.Leader.Run)
+	c.stopTerm = blocklayer.StartTask(c.runTerm)
+}
+
+func (c *Cluster) runTerm(ctx context.Context) {
+	sched.RunAll(ctx, c.Scheduler, c.Leader.Run, c.keepalives.Run)
 }
 
 // StopLeader ends the catalog server and makes it unreachable.
@@ -97,7 +107,7 @@ func (c *Cluster) StopLeader() {
 // RestartTerm makes the catalog server lose its leadership and regain it.
 func (c *Cluster) RestartTerm() {
 	c.stopTerm()
-	c.stopTerm = blocklayer.StartTask(c.Leader.Run)
+	c.stopTerm = blocklayer.StartTask(c.runTerm)
 }
 
 func (c *Cluster) serveFixedMap(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {

@@ -1,5 +1,6 @@
-// Package worker is the block server side of garbage collection. It polls the catalog leader, marks the shard that it
-// is assigned, spools the results that workers deliver, sweeps released cycles and returns the freed space.
+// Package worker is the block server side of garbage collection. It reports to the catalog leader, marks the shard
+// that it is assigned, spools the results that workers deliver, sweeps released cycles and returns the freed
+// space.
 package worker
 
 import (
@@ -67,6 +68,11 @@ type Worker struct {
 	pollSignal  sched.Signal
 	// directive is the leader's latest answer to a poll.
 	directive atomic.Pointer[protocol.PollGCResponse]
+
+	// currentDeadline is the time until which the leader has confirmed that directive is current, or nil.
+	currentDeadline atomic.Pointer[time.Duration]
+	// acknowledged is the request that directive answers. It is nil after a poll that failed.
+	acknowledged *protocol.PollGCRequest
 
 	// task belongs to the poll loop. marker and routes belong to task while it runs, and otherwise to the poll loop.
 	task   *shardTask
@@ -153,12 +159,28 @@ func (w *Worker) getPollInterval() time.Duration {
 	return time.Duration(w.directive.Load().PollInterval)
 }
 
+// ObserveKeepaliveAnswer replaces the polls until deadline if the leader has nothing new. Its first news starts a poll.
+func (w *Worker) ObserveKeepaliveAnswer(isCurrent bool, deadline time.Duration) {
+	if isCurrent {
+		w.currentDeadline.Store(&deadline)
+	} else if w.currentDeadline.Swap(nil) != nil {
+		w.pollSignal.Notify()
+	}
+}
+
+// pollLeader sends nothing if neither side has a change.
 func (w *Worker) pollLeader(ctx context.Context, group *sched.Group) error {
 	request := w.buildPollRequest()
+	if deadline := w.currentDeadline.Load(); deadline != nil && w.options.Scheduler.Now() < *deadline &&
+		w.task == nil && proto.Equal(request, w.acknowledged) {
+		return nil
+	}
+	w.acknowledged = nil
 	directive, err := catalogclient.Call(ctx, w.options.Catalog, protocol.PollGC, request)
 	if err != nil {
 		return err
 	}
+	w.acknowledged = request
 	w.directive.Store(directive)
 	if request.Outcome != nil {
 		w.task = nil
