@@ -123,7 +123,7 @@ func (p *publisher) scheduleAppendCommit(n *kernelInode) {
 	}
 	n.isAppendCommitScheduled = true
 	time.AfterFunc(appendCommitDelay, func() {
-		defer p.lockBetweenAppends(n)()
+		defer n.lockBetweenAppends()()
 		n.isAppendCommitScheduled = false
 		if !n.hasOnlyAppends() {
 			return
@@ -137,7 +137,7 @@ func (p *publisher) scheduleAppendCommit(n *kernelInode) {
 
 // publishAppends commits n's draft now if it has only appends.
 func (p *publisher) publishAppends(n *kernelInode) error {
-	defer p.lockBetweenAppends(n)()
+	defer n.lockBetweenAppends()()
 	if !n.hasOnlyAppends() {
 		return nil
 	}
@@ -147,7 +147,7 @@ func (p *publisher) publishAppends(n *kernelInode) error {
 // publishBeforeTruncation commits the appends that would be lost if the truncation were never published. After an error
 // they share its fate.
 func (p *publisher) publishBeforeTruncation(n *kernelInode) {
-	defer p.lockBetweenAppends(n)()
+	defer n.lockBetweenAppends()()
 	if n.hasOnlyAppends() && len(n.draft.changes.appends) > 0 {
 		_ = p.commitDraft(n)
 	}

@@ -83,12 +83,13 @@ func (c *appendCalls) recordRequest(threadID, length int) {
 	}
 }
 
-// lockBetweenAppends is lockPathAndInode at a time when no system call has appended only a part of its data to n.
-func (v *volume) lockBetweenAppends(n *kernelInode) (unlock func()) {
+// lockBetweenAppends locks n at a time when no system call has appended only a part of its data to n.
+func (n *kernelInode) lockBetweenAppends() (unlock func()) {
 	n.appendCalls.startMutex.Lock()
 	defer n.appendCalls.startMutex.Unlock()
 	for n.appendCalls.last.Load().isRunning() {
 		time.Sleep(rescanInterval)
 	}
-	return v.lockPathAndInode(n)
+	n.mutex.Lock()
+	return n.mutex.Unlock
 }

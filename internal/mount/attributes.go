@@ -152,7 +152,8 @@ func (h *attributeHandler) changeAttribute(
 	if n.kind != kindEntry {
 		return syscall.EROFS
 	}
-	defer h.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if err := h.watchdog.checkPending(requestID); err != nil {
 		return err
 	}

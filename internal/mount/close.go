@@ -39,7 +39,7 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if isLast {
 		waitForExitingSupervisors(n)
 	}
-	defer h.lockBetweenAppends(n)()
+	defer n.lockBetweenAppends()()
 	hasWritten, err := handle.isDirty || handle.opener.isAppending, n.getPendingError()
 	if isLast {
 		err = h.publisher.closeDraft(n)
@@ -222,7 +222,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 		handle.stopReadAhead()
 	}
 	defer p.inodes.releaseInode(n, 1)
-	defer p.lockBetweenAppends(n)()
+	defer n.lockBetweenAppends()()
 	handle.isClosed = true
 	handle.setMapper(searchResult{})
 	if handle.isDirty {
@@ -263,7 +263,8 @@ func (p *publisher) closeDraft(n *kernelInode) error {
 
 // divertInterruptedDraft lets a new save start from the committed version, although other writers keep n open.
 func (p *publisher) divertInterruptedDraft(n *kernelInode) {
-	defer p.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	for _, handle := range n.handles {
 		if handle.hasOpenerEnded && !slices.ContainsFunc(handle.kills, handle.hasRunningSupervisor) {
 			handle.finalizeKills()
@@ -308,7 +309,7 @@ func (p *publisher) shutDown() error {
 		group.Go(func() (err error) {
 			n := handle.inode
 			p.writeBackMappings(n)
-			defer p.lockBetweenAppends(n)()
+			defer n.lockBetweenAppends()()
 			if n.draft != nil {
 				p.divertUnlessAppending(n, errUnmounted)
 				err = p.commitDraft(n)

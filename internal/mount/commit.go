@@ -30,7 +30,8 @@ func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 // file: a database calls fsync after it has rolled them back.
 func (p *publisher) syncFile(handle *fileHandle, requestID uint64, threadID int) error {
 	n := handle.inode
-	defer p.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if err := cmp.Or(p.watchdog.checkPending(requestID), handle.getFailure()); err != nil {
 		return err
 	}
@@ -56,7 +57,7 @@ func (p *publisher) publishDraft(n *kernelInode) error {
 }
 
 // commitDraft stores n's draft, if it has one: under a conflict name if another machine has committed first. After a
-// transient error the draft remains. It requires pathLock and n's mutex.
+// transient error the draft remains. It requires n's mutex.
 func (p *publisher) commitDraft(n *kernelInode) error {
 	if n.draft == nil || n.isUnlinked {
 		return n.failure

@@ -15,25 +15,29 @@ const logSuffix, sharedMemorySuffix = "-wal", "-shm"
 // rollbackJournalSuffix ends the name of a rollback journal, which must stay readable after a refused write.
 const rollbackJournalSuffix = "-journal"
 
-func (v *volume) getDatabasePath(n *kernelInode) string {
-	return trimDatabaseSuffix(v.inodes.getPath(n))
+func (v *volume) getDatabaseName(n *kernelInode) entryName {
+	entry := v.inodes.getEntryName(n)
+	return entryName{entry.directory, trimDatabaseSuffix(entry.name)}
 }
+
+func (e entryName) addSuffix(suffix string) entryName { return entryName{e.directory, e.name + suffix} }
 
 func trimDatabaseSuffix(name string) string {
 	return strings.TrimSuffix(strings.TrimSuffix(name, logSuffix), sharedMemorySuffix)
 }
 
-// listRangeHolders returns the process's holders of a part of the file at filePath.
-func (v *volume) listRangeHolders(processID int, filePath string) []*lockHolder {
+// listRangeHolders returns the process's holders of a part of file.
+func (v *volume) listRangeHolders(processID int, file entryName) []*lockHolder {
 	return slices.DeleteFunc(v.locks.listPartialHolders(processID),
-		func(holder *lockHolder) bool { return v.inodes.getPath(holder.handle.inode) != filePath })
+		func(holder *lockHolder) bool { return v.inodes.getEntryName(holder.handle.inode) != file })
 }
 
 // findDatabaseHolder returns the holder of SQLite's locks, by the handle's opener, on the database that the handle's
 // file belongs to, or nil.
 func (v *volume) findDatabaseHolder(handle *fileHandle) *lockHolder {
-	databasePath := strings.TrimSuffix(v.getDatabasePath(handle.inode), rollbackJournalSuffix)
-	for _, holder := range v.listRangeHolders(handle.opener.processID, databasePath) {
+	database := v.getDatabaseName(handle.inode)
+	database.name = strings.TrimSuffix(database.name, rollbackJournalSuffix)
+	for _, holder := range v.listRangeHolders(handle.opener.processID, database) {
 		if held, _ := holder.ListRanges(); slices.ContainsFunc(held, isDatabaseLock) {
 			return holder
 		}
@@ -47,11 +51,11 @@ func (v *volume) canRollBack(handle *fileHandle) bool {
 	if holder == nil {
 		return false
 	}
-	databasePath := v.inodes.getPath(holder.handle.inode)
-	journalPaths := []string{databasePath + rollbackJournalSuffix, databasePath + logSuffix}
+	database := v.inodes.getEntryName(holder.handle.inode)
+	journals := []entryName{database.addSuffix(rollbackJournalSuffix), database.addSuffix(logSuffix)}
 	return slices.ContainsFunc(v.files.listHandles(),
 		func(h *fileHandle) bool {
-			return h.isWriter && slices.Contains(journalPaths, v.inodes.getPath(h.inode))
+			return h.isWriter && slices.Contains(journals, v.inodes.getEntryName(h.inode))
 		})
 }
 
@@ -66,14 +70,14 @@ func (v *volume) detectWriteAheadLog(handle *fileHandle) {
 	n := handle.inode
 	_, name := v.inodes.getLocation(n)
 	handle.usesWriteAheadLog = (n.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
-		len(v.listRangeHolders(handle.opener.processID, v.getDatabasePath(n)+sharedMemorySuffix)) > 0
+		len(v.listRangeHolders(handle.opener.processID, v.getDatabaseName(n).addSuffix(sharedMemorySuffix))) > 0
 	if handle.usesWriteAheadLog || !n.draft.changes.hasEdits {
 		n.usesWriteAheadLog.Store(handle.usesWriteAheadLog)
 	}
 }
 
 // commitIndexedFiles precedes a commit of n. If that is NAME-shm, it commits the writes that n describes: while a dead
-// mount's locks last, SQLite trusts that file. It returns only a transient error. It requires pathLock and n's mutex.
+// mount's locks last, SQLite trusts that file. It returns only a transient error. It requires n's mutex.
 func (p *publisher) commitIndexedFiles(n *kernelInode) (err error) {
 	parent, name := p.inodes.getLocation(n)
 	databaseName, isIndex := strings.CutSuffix(name, sharedMemorySuffix)
@@ -118,7 +122,7 @@ func (h *lockHandler) publishRollbackJournal(holder *lockHolder) error {
 	if journal == nil || !holder.hasPartialLock() || holder.mayBeKilled() {
 		return nil
 	}
-	defer h.lockBetweenAppends(journal)()
+	defer journal.lockBetweenAppends()()
 	if journal.isInterrupted() || !slices.ContainsFunc(journal.listDirtyHandles(), holder.ownsHandle) {
 		return nil
 	}

@@ -99,7 +99,7 @@ func (h *fileHandle) selectError(err error) error {
 }
 
 // resumeInode stores the draft of the diverted n, and moves n to the current version of its file, which is at filePath.
-// It requires pathLock and n's mutex.
+// It requires n's mutex.
 func (p *publisher) resumeInode(ctx context.Context, n *kernelInode, filePath string) error {
 	d := n.diversion
 	if err := p.commitDraft(n); n.draft != nil || d.filePath == "" || p.isStopping() {
@@ -143,7 +143,7 @@ func (p *publisher) resumeInode(ctx context.Context, n *kernelInode, filePath st
 	})
 }
 
-// resumeAppenders follows the commit of a diverted draft. It requires pathLock and n's mutex.
+// resumeAppenders follows the commit of a diverted draft. It requires n's mutex.
 func (p *publisher) resumeAppenders(n *kernelInode) {
 	d := n.diversion
 	if d == nil || !d.keepsAppends {
@@ -184,7 +184,7 @@ func (p *publisher) recoverInBackground(n *kernelInode) {
 				return
 			case <-time.After(recoveryRetryInterval):
 			}
-			unlock := p.lockPathAndInode(n)
+			n.mutex.Lock()
 			if isPending() {
 				if err := p.commitDraft(n); err != nil {
 					p.logger.Error("recovery failed", "path", p.inodes.getPath(n), "will_retry", n.draft != nil, "error", err)
@@ -193,7 +193,7 @@ func (p *publisher) recoverInBackground(n *kernelInode) {
 				}
 			}
 			willRetry = isPending()
-			unlock()
+			n.mutex.Unlock()
 		}
 		p.releaseAndLog(handle)
 		p.files.removeHandle(id)

@@ -9,6 +9,7 @@
 //
 // A request passes through supervisor, which bounds its duration, and permissionFilter to a handler of fileSystem.
 //
-// Locks are taken in this order: kernelInode.closeMutex, volume.pathLock, kernelInode.mutex (two by ascending ID, but a
-// database's NAME-shm before its other files), and last the mutex of one table.
+// Locks are taken in this order: kernelInode.closeMutex, kernelInode.mutex (two by ascending ID, but a database's
+// NAME-shm before its other files), and last the mutex of one table. No table's mutex is held during a request to the
+// cluster. Requests address entries by their directory's inode, so the rename of a directory waits for no other file.
 package mount

@@ -65,8 +65,6 @@ func (h *entryHandler) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, o
 func (h *entryHandler) createEntry(
 	parentID uint64, name string, out *fuse.EntryOut, create func(*cowstore.Transaction, string) error,
 ) fuse.Status {
-	h.pathLock.RLock()
-	defer h.pathLock.RUnlock()
 	parent := h.inodes.getInode(parentID)
 	if getChildKind(parent, name) != kindEntry {
 		return fuse.EROFS
@@ -104,8 +102,6 @@ func (h *entryHandler) removeEntry(header *fuse.InHeader, name string, isDirecto
 		return syscall.EROFS
 	}
 	return h.retryWhileOutdated(func(isRetry bool) error {
-		h.pathLock.RLock()
-		defer h.pathLock.RUnlock()
 		n, err := h.resolver.acquireOperand(parent, name, isRetry)
 		if err != nil {
 			return err
@@ -143,7 +139,7 @@ func (r *resolver) acquireOperand(parent *kernelInode, name string, isRetry bool
 	return r.lookUpChild(parent, name)
 }
 
-// removeInode releases the caller's reference to n. It requires pathLock.
+// removeInode releases the caller's reference to n.
 func (h *entryHandler) removeInode(requestID uint64, n, parent *kernelInode, name string, isDirectory bool) error {
 	defer h.inodes.releaseInode(n, 1)
 	defer h.propagateUnlink(n)
@@ -179,7 +175,7 @@ func (r *resolver) checkRemovable(n *kernelInode, isDirectoryExpected bool) erro
 		return syscall.EISDIR
 	case !n.isDirectory() && isDirectoryExpected:
 		return syscall.ENOTDIR
-	case len(r.listNewFiles(n)) > 0:
+	case len(r.inodes.listNewFiles(n)) > 0:
 		return syscall.ENOTEMPTY
 	}
 	return nil

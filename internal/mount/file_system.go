@@ -32,7 +32,7 @@ type defaultHandler struct{ fuse.RawFileSystem }
 func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
-		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
+		fileCtx: client.NewTransferContext(ctx), namespace: catalogNamespace{client},
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxTemporaryPinCount),
 	}
 	v.inodes = newInodeTable(root, &v.locks)
@@ -42,7 +42,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	}
 	resolver := &resolver{volume: v, publisher: publisher}
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}
-	directories := &directoryHandler{volume: v, resolver: resolver}
+	directories := &directoryHandler{volume: v}
 	relocator := &relocator{
 		volume: v, mountPoint: options.Directory, directories: &directories.directories,
 		mayHaveOrigins: sched.NewSignal(),

@@ -49,7 +49,7 @@ func (t *inodeTable) findInodeNumber(identity uint64) uint64 {
 func (t *inodeTable) getListedNumber(directory *kernelInode, entry directoryEntry) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	known, identity := directory.link.children[entry.name], entry.info.Identity
+	known, identity := directory.link.children[entry.name], entry.identity
 	if known != nil && (identity == 0 || known.identity.Load() == 0 || known.identity.Load() == identity) {
 		return known.inodeNumber
 	}
@@ -94,10 +94,8 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 		return nil
 	}
 	moved := known[len(known)-1]
-	for ancestor := parent; ancestor != nil; ancestor = ancestor.link.parent {
-		if ancestor == moved {
-			return nil
-		}
+	if containsInode(moved, parent) {
+		return nil
 	}
 	t.recordDeparture(moved, parent)
 	removeLink(moved)

@@ -149,12 +149,22 @@ func (t *inodeTable) detachInode(n *kernelInode) {
 	removeLink(n)
 }
 
-// moveInode attaches n at name, and detaches the inode that was there.
+// moveInode attaches n at name, and detaches the inode that was there. It only detaches n if a lookup has applied a later
+// move of parent to below n.
 func (t *inodeTable) moveInode(n, parent *kernelInode, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	removeLink(n)
-	addLink(n, parent, name)
+	if removeLink(n); !containsInode(n, parent) {
+		addLink(n, parent, name)
+	}
+}
+
+// containsInode reports whether n is ancestor or is below it. It requires the table's mutex.
+func containsInode(ancestor, n *kernelInode) bool {
+	for n != nil && n != ancestor {
+		n = n.link.parent
+	}
+	return n != nil
 }
 
 func addLink(n, parent *kernelInode, name string) {

@@ -71,11 +71,11 @@ func (p *publisher) followMovedWriters(ctx context.Context) {
 		}
 		inode := n.getInfo().Inode
 		if entry, err := p.client.Stat(ctx, cowstore.JoinInodePath(inode, "")); err == nil && entry.Inode != inode {
-			unlock := p.lockPathAndInode(n)
+			n.mutex.Lock()
 			if n.diversion == nil && n.failure == nil && !n.isUnlinked {
 				p.followWriters(n, entry)
 			}
-			unlock()
+			n.mutex.Unlock()
 		}
 	}
 }

@@ -113,7 +113,7 @@ func (h *lockHandler) publishBeforeRelease(
 		h.writeBackMappings(n)
 	}
 	hasMapper := h.hasSurvivingMapper(n, holder)
-	defer h.lockBetweenAppends(n)()
+	defer n.lockBetweenAppends()()
 	locked := holder.handle
 	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
 	if hasWritten || isExclusive && n.draft != nil && !n.info.ChangedTime.Before(holder.createdAt) {
@@ -187,7 +187,7 @@ func (h *lockHolder) mayBeKilled() bool {
 }
 
 // revertInterruptedDraft moves n's draft to a recovery name, so that the other holders of locks neither read nor commit
-// a part of a killed one's transaction. It requires pathLock and n's mutex.
+// a part of a killed one's transaction. It requires n's mutex.
 func (p *publisher) revertInterruptedDraft(n *kernelInode) {
 	n.draft.isInterrupted = true
 	for _, handle := range n.handles {

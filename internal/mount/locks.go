@@ -217,7 +217,8 @@ func (h *lockHandler) serveRequest(
 // prepareHandle returns the file that handle's locks apply to. It commits a new file, which has no identity until then.
 func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) (file cowstore.FileInfo, err error) {
 	n := handle.inode
-	defer h.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	n.usesLocks = true
 	n.usesPOSIXLocks = n.usesPOSIXLocks || kind == cowstore.LockKindPOSIX
 	switch {
@@ -237,7 +238,7 @@ func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) 
 		file.Inode = n.diversion.file.Inode
 	}
 	if file.Inode == 0 {
-		file.Inode = h.inodes.findCatalogDirectory(n)
+		file.Inode = h.inodes.getEntryName(n).directory
 	}
 	return file, err
 }

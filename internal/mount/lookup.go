@@ -20,8 +20,6 @@ type resolver struct {
 
 // Lookup implements fuse.RawFileSystem.
 func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
-	h.pathLock.RLock()
-	defer h.pathLock.RUnlock()
 	parent := h.inodes.getInode(header.NodeId)
 	child := h.opens.acquireReservedInode(header.Pid, parent, name)
 	if child == nil {
@@ -48,7 +46,7 @@ func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
 	out.SetAttrTimeout(n.getAttributeTimeout())
 }
 
-// lookUpChild returns the current inode at name with a reference. It requires pathLock.
+// lookUpChild returns the current inode at name with a reference.
 func (r *resolver) lookUpChild(parent *kernelInode, name string) (*kernelInode, error) {
 	return r.resolveChild(parent, name, func() (cowstore.FileInfo, error) { return r.statChild(parent, name) })
 }
@@ -57,7 +55,7 @@ func (r *resolver) statChild(parent *kernelInode, name string) (cowstore.FileInf
 	if getChildKind(parent, name) != kindEntry {
 		return r.statVersionEntry(parent, name)
 	}
-	return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
+	return r.namespace.lookUpEntry(r.ctx, r.inodes.getChildName(parent, name))
 }
 
 // refreshDirectory reads the attributes of a directory that may get no LOOKUP: the root, a working directory or an open
@@ -67,7 +65,7 @@ func (v *volume) refreshDirectory(ctx context.Context, n *kernelInode) error {
 		return nil
 	}
 	commitCount := n.getCommitCount()
-	entry, err := v.client.Stat(ctx, v.inodes.getCatalogPath(n))
+	entry, err := v.namespace.lookUpEntry(ctx, v.inodes.getEntryName(n))
 	if err != nil {
 		return replaceError(err, os.ErrNotExist, syscall.ESTALE)
 	}

@@ -86,8 +86,6 @@ func (h *fileHandle) prefersDirectIO() bool {
 }
 
 func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, error) {
-	h.pathLock.RLock()
-	defer h.pathLock.RUnlock()
 	parent := h.inodes.getInode(in.NodeId)
 	if getChildKind(parent, name) != kindEntry {
 		return nil, syscall.EROFS
@@ -200,8 +198,6 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 
 // openCurrentInode opens the current version of the file that has the name of requested.
 func (h *openHandler) openCurrentInode(requested *kernelInode, isWriter bool) (handle *fileHandle, err error) {
-	h.pathLock.RLock()
-	defer h.pathLock.RUnlock()
 	// reader is the latest result of the catalog, until an inode takes it.
 	var reader *cowstore.Reader
 	closeReader := func() {
@@ -230,7 +226,7 @@ func (h *openHandler) openEntry(parent *kernelInode, name string) (*cowstore.Rea
 	if parent.kind == kindHistory {
 		return h.resolver.openVersionEntry(parent, name)
 	}
-	reader, err := h.client.Open(h.ctx, h.inodes.getChildPath(parent, name))
+	reader, err := h.namespace.openEntry(h.ctx, h.inodes.getChildName(parent, name), 0)
 	if err != nil {
 		return nil, cowstore.FileInfo{}, err
 	}

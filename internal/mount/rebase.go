@@ -270,7 +270,7 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 }
 
 // commitUnderLocks commits n's draft at filePath, provided that this mount still holds its locks on the file. If they
-// have lapsed, or the file has been removed, the error is a conflict. It requires pathLock and n's mutex.
+// have lapsed, or the file has been removed, the error is a conflict. It requires n's mutex.
 func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *cowstore.Reader, err error) {
 	if n.draft.requiredLocks = nil; n.diversion != nil {
 		return n.draft.commit(filePath)

@@ -40,7 +40,8 @@ func (p *publisher) refreshLockedHandle(locker *lockHolder, handle *fileHandle, 
 func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, newest cowstore.FileInfo) error {
 	n := handle.inode
 	takesName := handle.isWriter && !p.hasDraftOnOtherInode(n)
-	defer p.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	if held, _ := locker.ListRanges(); !isPartial(held) {
 		n.deferTruncation()
 	}
@@ -107,7 +108,7 @@ func (h *fileHandle) keepsVersion() bool {
 }
 
 // advanceInode moves n to the current version at filePath, with the uncommitted writes of locker, which may be nil. It
-// requires pathLock and n's mutex.
+// requires n's mutex.
 func (p *publisher) advanceInode(n *kernelInode, filePath string, locker *lockHolder) error {
 	if err := n.draft.resolveCommit(); err != nil {
 		return err

@@ -102,7 +102,7 @@ func (r *relocator) findMoves(ctx context.Context, directories ...*kernelInode) 
 	lookups.SetLimit(maxConcurrentCheckCount)
 	for index, n := range directories {
 		lookups.Go(func() error {
-			entry, err := r.client.Stat(ctx, r.inodes.getCatalogPath(n))
+			entry, err := r.namespace.lookUpEntry(ctx, r.inodes.getEntryName(n))
 			paths[index] = entry.Path
 			return err
 		})
@@ -168,7 +168,7 @@ func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSu
 				return true
 			}
 			// The directory may have been moved again, or deleted.
-			entry, statError := r.client.Stat(r.ctx, r.inodes.getCatalogPath(directory))
+			entry, statError := r.namespace.lookUpEntry(r.ctx, r.inodes.getEntryName(directory))
 			newPath = entry.Path
 			return statError != nil || !limits.ContainsPath(r.inodes.getPath(r.inodes.getRoot()), newPath)
 		})

@@ -61,13 +61,6 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 }
 
 func (h *renameHandler) tryRename(source, target operand, in *fuse.RenameIn, isRetry bool) error {
-	lock, unlock := h.pathLock.RLock, h.pathLock.RUnlock
-	if h.inodes.getChild(source.parent, source.name).isDirectory() ||
-		h.inodes.getChild(target.parent, target.name).isDirectory() {
-		lock, unlock = h.pathLock.Lock, h.pathLock.Unlock
-	}
-	lock()
-	defer unlock()
 	err := cmp.Or(h.resolveOperand(&source, isRetry), h.resolveOperand(&target, isRetry))
 	defer h.inodes.releaseInode(source.inode, 1)
 	defer h.inodes.releaseInode(target.inode, 1)

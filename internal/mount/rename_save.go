@@ -39,7 +39,7 @@ func (v *volume) isSaveConflict(temporary, target *kernelInode) bool {
 }
 
 // divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file
-// after a failed rename. It returns the conflict. It requires pathLock and the mutexes of both inodes.
+// after a failed rename. It returns the conflict. It requires the mutexes of both inodes.
 func (h *renameHandler) divertSave(temporary, target operand) error {
 	n := temporary.inode
 	if err := h.publishBeforeRename(n); err != nil {

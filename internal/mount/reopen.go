@@ -34,7 +34,8 @@ func (h *openHandler) reopenInode(pending *retry, isWriter bool) (*fileHandle, e
 }
 
 func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, isWriter bool) (*fileHandle, error) {
-	defer h.lockPathAndInode(n)()
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
 	switch {
 	case isWriter && n.showsReplacement.Load():
 		return nil, syscall.ESTALE
@@ -56,11 +57,11 @@ func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, 
 }
 
 // advanceClosedInode moves n, which has no handle, to the current version of its file, and reports whether it did. A
-// reader also gets the file that has replaced it. It requires pathLock and n's mutex.
+// reader also gets the file that has replaced it. It requires n's mutex.
 func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
-	newest, err := h.client.Open(h.ctx, h.inodes.getFilePath(n))
+	newest, err := h.namespace.openEntry(h.ctx, h.inodes.getFileName(n), 0)
 	if errors.Is(err, cowstore.ErrStale) {
-		newest, err = h.client.Open(h.ctx, h.inodes.getCatalogPath(n))
+		newest, err = h.namespace.openEntry(h.ctx, h.inodes.getEntryName(n), 0)
 	}
 	if err != nil {
 		return false

@@ -69,8 +69,8 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 		return
 	}
 	// The other machine may already have moved the file, and with it the history, to the target.
-	atName, _ := r.findNewestVersion(r.inodes.getChildPath(parent, name))
-	atTarget, _ := r.findNewestVersion(r.inodes.getChildPath(parent, targetName))
+	atName, _ := r.findNewestVersion(r.inodes.getChildName(parent, name))
+	atTarget, _ := r.findNewestVersion(r.inodes.getChildName(parent, targetName))
 	own := origin.pin.reader
 	for _, entry := range []cowstore.FileInfo{atName, atTarget} {
 		if own == nil && entry.Version != 0 {

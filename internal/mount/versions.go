@@ -1,6 +1,8 @@
 package mount
 
 import (
+	"cmp"
+	"fmt"
 	"os"
 	"path"
 	"strconv"
@@ -32,7 +34,7 @@ func (r *resolver) statVersionEntry(parent *kernelInode, name string) (cowstore.
 	case kindVersionIndex:
 		return describeVersionDirectory(parent.getInfo()), nil
 	case kindHistory:
-		newest, err := r.findNewestVersion(r.inodes.getChildPath(parent, name))
+		newest, err := r.findNewestVersion(r.inodes.getChildName(parent, name))
 		return describeVersionDirectory(newest), err
 	}
 	reader, info, err := r.openVersionEntry(parent, name)
@@ -42,23 +44,28 @@ func (r *resolver) statVersionEntry(parent *kernelInode, name string) (cowstore.
 	return info, err
 }
 
-// findNewestVersion describes the last regular file at filePath. Unlike Stat, it also finds a deleted one.
-func (r *resolver) findNewestVersion(filePath string) (cowstore.FileInfo, error) {
-	for info, err := range r.client.History(r.ctx, filePath) {
-		if err != nil || info.Type == cowstore.TypeFile {
-			return info, err
+// findNewestVersion describes the last regular file that had the name. Unlike a lookup, it also finds a deleted one.
+func (r *resolver) findNewestVersion(name entryName) (cowstore.FileInfo, error) {
+	for token := []byte(nil); ; {
+		page, err := r.namespace.listPage(r.ctx, cowstore.ListingHistory, name, token)
+		for _, info := range page.Entries {
+			if info.Type == cowstore.TypeFile {
+				return info, nil
+			}
+		}
+		if token = page.NextToken; len(token) == 0 {
+			return cowstore.FileInfo{}, cmp.Or(err, os.ErrNotExist)
 		}
 	}
-	return cowstore.FileInfo{}, os.ErrNotExist
 }
 
 func (r *resolver) openVersionEntry(history *kernelInode, name string) (*cowstore.Reader, cowstore.FileInfo, error) {
-	filePath := r.inodes.getCatalogPath(history)
-	version, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(filePath)), 10, 64)
+	file := r.inodes.getEntryName(history)
+	version, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(file.name)), 10, 64)
 	if err != nil || version == 0 {
 		return nil, cowstore.FileInfo{}, os.ErrNotExist
 	}
-	reader, err := r.client.OpenVersion(r.ctx, filePath, cowstore.Version(version))
+	reader, err := r.namespace.openEntry(r.ctx, file, cowstore.Version(version))
 	if err != nil {
 		return nil, cowstore.FileInfo{}, err
 	}
@@ -70,11 +77,11 @@ func presentEntry(directoryKind inodeKind, info cowstore.FileInfo) (directoryEnt
 	name, isFile := path.Base(info.Path), info.Type == cowstore.TypeFile
 	switch directoryKind {
 	case kindVersionIndex:
-		return directoryEntry{name, describeVersionDirectory(info)}, isFile
+		return directoryEntry{name: name, fileType: cowstore.TypeDirectory}, isFile
 	case kindHistory:
-		return directoryEntry{strconv.FormatUint(uint64(info.Version), 10) + path.Ext(name), describeVersion(info)}, isFile
+		return directoryEntry{name: fmt.Sprint(uint64(info.Version), path.Ext(name)), fileType: info.Type}, isFile
 	}
-	return directoryEntry{name, info}, name != versionIndexName
+	return directoryEntry{name, info.Type, info.Identity}, name != versionIndexName
 }
 
 // describeVersionDirectory returns zero for a zero subject, which stands for an absent entry.

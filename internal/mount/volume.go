@@ -19,6 +19,7 @@ type volume struct {
 	// ctx outlasts the unmount, so that drafts can be saved. fileCtx adds the longer timeout of open files.
 	ctx, fileCtx context.Context
 	client       *cowstore.Client
+	namespace    namespaceReader
 	logger       *slog.Logger
 	owner        fuse.Owner
 	server       *fuse.Server
@@ -33,8 +34,6 @@ type volume struct {
 	// pinBudget counts the readers of the temporaryPins.
 	pinBudget *semaphore.Weighted
 
-	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
-	pathLock    pathLock
 	recentReads recentReads
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
@@ -47,16 +46,6 @@ type volume struct {
 	committedGrowth atomic.Int64
 	// failedDatabaseFiles has each *kernelInode of recordFailedDatabaseFile as a key.
 	failedDatabaseFiles sync.Map
-}
-
-// lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.
-func (v *volume) lockPathAndInode(n *kernelInode) (unlock func()) {
-	v.pathLock.RLock()
-	n.mutex.Lock()
-	return func() {
-		n.mutex.Unlock()
-		v.pathLock.RUnlock()
-	}
 }
 
 // commitOperations commits the operations that build adds, and returns the entry that the last one wrote.
