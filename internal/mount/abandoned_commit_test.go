@@ -32,7 +32,7 @@ func testAbandonedCommit(t *testing.T, method *rpc.Descriptor, content []byte) {
 		n := fs.files.getHandle(handleID).inode
 		client.Link.SetInterceptor(method, clienttest.RefuseRequest)
 		time.AfterFunc(time.Second, func() {
-			n.hasAbandonedRequest.Store(true)
+			n.save.Abandon()
 			n.cancelAbandonedCommit()
 		})
 		time.AfterFunc(2*time.Second, func() { client.Link.SetInterceptor(method, nil) })
@@ -40,6 +40,6 @@ func testAbandonedCommit(t *testing.T, method *rpc.Descriptor, content []byte) {
 			require.Equal(t, fuse.EIO, fs.Fsync(nil, &fuse.FsyncIn{InHeader: header, Fh: handleID}))
 		}
 		client.RequireContent("/file", []byte("1"))
-		client.RequireContent("/"+n.diversion.name, content)
+		client.RequireContent("/"+n.save.GetDiversion().Name, content)
 	})
 }

@@ -5,20 +5,18 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
+
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// A write with O_APPEND is complete in itself, so it leaves its handle clean. A draft without dirty handles is
-// published by a timer, whatever becomes of its writers, and after a conflict it moves behind the newest version.
+// After a conflict, a draft that has only appends moves behind the newest version.
 
 const (
-	appendCommitDelay = 2 * time.Second
 	// The random delay after a conflict grows by appendBackoffStep with each attempt, up to maxAppendBackoff.
 	appendBackoffStep = 10 * time.Millisecond
 	maxAppendBackoff  = 500 * time.Millisecond
@@ -26,75 +24,54 @@ const (
 	maxUnqueuedAttemptCount = 4
 )
 
-const outdatedHandleText = "another machine has saved the file since its open, and an appender has followed that save"
-
-var (
-	errOutdatedReader = errcode.Stale.Errorf("%s: open the file again", outdatedHandleText)
-	errOutdatedWriter = errcode.Conflict.Errorf("%s", outdatedHandleText)
-)
-
-// hasOnlyAppends requires the mutex. A new file that was renamed onto another one must replace it, so it has not.
-func (n *kernelInode) hasOnlyAppends() bool {
-	return n.draft != nil && n.diversion == nil && n.draft.baseVersion == n.info.Version && !n.draft.changes.hasEdits &&
-		!n.draft.isInterrupted && len(n.listDirtyHandles()) == 0
-}
-
 // hasLostBaseOfAppends reports whether err may mean that GC has freed the base of a draft with only appends, which need
 // none of its bytes. It requires the mutex.
 func (n *kernelInode) hasLostBaseOfAppends(err error) bool {
-	return errors.Is(err, cowstore.ErrLeaseExpired) && n.hasOnlyAppends()
+	return errors.Is(err, cowstore.ErrLeaseExpired) && n.save.HasOnlyAppends()
 }
-
-// isOpenAppender requires the inode's mutex.
-func (h *fileHandle) isOpenAppender() bool { return h.opener.isAppending && !h.isClosed }
 
 // appendData calls write with the end of the handle's file, which is beyond the kernel's offset after a rebase. write
 // adds length bytes there.
 func (p *publisher) appendData(
-	handle *fileHandle, requestID uint64, length int64, write func(d *draft, offset int64) error,
+	handle *fileHandle, header *fuse.InHeader, length int64, write func(d *draft, offset int64) error,
 ) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := p.watchdog.checkPending(requestID); err != nil {
+	if err := p.watchdog.checkPending(header.Unique); err != nil {
 		return err
 	}
 	// A refusal leaves the earlier appends intact.
 	err := p.checkQuota(n, n.info.Size+length)
-	if err == nil && n.hasOnlyAppends() && n.draft.file != nil {
+	if err == nil && n.save.HasOnlyAppends() && n.draft.file != nil {
 		if err = n.draft.renewTransaction(); n.hasLostBaseOfAppends(err) {
 			base := n.reader
 			err = p.rebaseAppends(n, p.inodes.getFilePath(n), 0, err)
 			p.markOutdatedHandles(n, base)
 		}
 	}
-	if err != nil && !handle.isDirty {
+	if err != nil && !handle.IsDirty() {
 		return err
 	}
-	return p.changeDraft(n, func(d *draft) error {
+	return p.runChange(n, handle.Append(int(header.Pid)), func(d *draft) error {
 		offset := d.size
-		if handle.isClosed = false; n.diversion != nil && !n.diversion.keepsAppends {
-			handle.joinDiversion()
-		}
 		if err := write(d, offset); err != nil {
-			handle.isDirty = handle.isDirty || !errors.Is(err, syscall.EFBIG)
 			return err
 		}
 		d.changes.addAppend(offset, length)
-		p.scheduleAppendCommit(n)
 		return nil
 	})
 }
 
 // limitAppendBacklog waits for the uploads whenever the appends have doubled. Their commit then has at most twice what
 // the link has carried in appendCommitDelay, so that it can upload them again within one turn.
-func (n *kernelInode) limitAppendBacklog(threadID int) (hasWaited bool) {
+func (v *volume) limitAppendBacklog(n *kernelInode, threadID int) (hasWaited bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	d := n.draft
-	if !n.hasOnlyAppends() || d.file == nil ||
+	if !n.save.HasOnlyAppends() || d.file == nil ||
 		d.size-d.changes.baseSize < max(2*d.flushedAppendSize, maxRequestSize, int64(d.staged.blockSize)) ||
-		n.appendCalls.continuesSmallCall(threadID) {
+		n.appendCalls.continuesSmallCall(v.processes, threadID) {
 		return false
 	}
 	// The file keeps its writes after a transient error, and the commit reports any other.
@@ -105,52 +82,27 @@ func (n *kernelInode) limitAppendBacklog(threadID int) (hasWaited bool) {
 
 // prepareAppend precedes a request of the thread that appends length bytes. It does not wait within a system call that
 // must arrive in one piece. The caller holds no mutex.
-func (n *kernelInode) prepareAppend(threadID, length int) error {
-	if n.limitAppendBacklog(threadID) {
+func (v *volume) prepareAppend(n *kernelInode, threadID, length int) error {
+	if v.limitAppendBacklog(n, threadID) {
 		// The kernel would not send the remaining requests of this call.
-		if state, _ := inspectThread(threadID); state.hasFatalSignal {
+		if state, _ := v.processes.InspectThread(threadID); state.HasFatalSignal {
 			return syscall.EINTR
 		}
 	}
-	n.appendCalls.recordRequest(threadID, length)
+	n.appendCalls.recordRequest(v.processes, threadID, length)
 	return nil
-}
-
-// scheduleAppendCommit requires n's mutex.
-func (p *publisher) scheduleAppendCommit(n *kernelInode) {
-	if n.isAppendCommitScheduled {
-		return
-	}
-	n.isAppendCommitScheduled = true
-	time.AfterFunc(appendCommitDelay, func() {
-		defer n.lockBetweenAppends()()
-		n.isAppendCommitScheduled = false
-		if !n.hasOnlyAppends() {
-			return
-		}
-		if err := p.commitDraft(n); err != nil {
-			p.logger.Error("appends were not published", "path", p.inodes.getPath(n), "error", err)
-			p.scheduleAppendCommit(n)
-		}
-	})
 }
 
 // publishAppends commits n's draft now if it has only appends.
 func (p *publisher) publishAppends(n *kernelInode) error {
-	defer n.lockBetweenAppends()()
-	if !n.hasOnlyAppends() {
-		return nil
-	}
-	return p.publishDraft(n)
+	defer p.lockBetweenAppends(n)()
+	return p.runEvent(n, n.save.PublishAppends())
 }
 
-// publishBeforeTruncation commits the appends that would be lost if the truncation were never published. After an error
-// they share its fate.
+// publishBeforeTruncation ignores an error, after which the appends share the fate of the truncation.
 func (p *publisher) publishBeforeTruncation(n *kernelInode) {
-	defer n.lockBetweenAppends()()
-	if n.hasOnlyAppends() && len(n.draft.changes.appends) > 0 {
-		_ = p.commitDraft(n)
-	}
+	defer p.lockBetweenAppends(n)()
+	_ = p.runEvent(n, n.save.Truncate())
 }
 
 // rebaseAppends moves n's appends behind the version that has won at filePath, or returns conflict if that is not a
@@ -199,26 +151,14 @@ func (p *publisher) markOutdatedHandles(n *kernelInode, base *cowstore.Reader) {
 	if base == nil || base == n.reader {
 		return
 	}
-	holders := p.locks.listHolders(n)
-	isExtended := sync.OnceValue(func() bool { return isPrefixOf(base, n.reader) })
-	for _, h := range n.handles {
-		h.isOutdated = h.isOutdated || !h.opener.isAppending && !h.isOwnedByAny(holders) && !isExtended()
-	}
-}
-
-// canRead requires the inode's mutex.
-func (h *fileHandle) canRead() bool { return !h.isWriter || h.opener.canMap }
-
-// hasOutdatedReader reports whether n's page cache must stay empty. The kernel would serve its pages to the mappings
-// and the sendfile calls of an outdated handle without a request. It requires the mutex, at least for reading.
-func (n *kernelInode) hasOutdatedReader() bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isOutdated && h.canRead() && !h.isClosed })
+	n.save.MarkOutdatedHandles(describeHolders(p.locks.listHolders(n)),
+		sync.OnceValue(func() bool { return isPrefixOf(base, n.reader) }))
 }
 
 // publishBeforeSeparateReader commits the appends that a reader must see although it gets its own inode (joinInode).
 func (p *publisher) publishBeforeSeparateReader(n *kernelInode) error {
 	n.mutex.RLock()
-	isSeparate := n.hasOutdatedReader()
+	isSeparate := n.save.HasOutdatedReader()
 	n.mutex.RUnlock()
 	if !isSeparate {
 		return nil
@@ -230,17 +170,7 @@ func (p *publisher) publishBeforeSeparateReader(n *kernelInode) error {
 // whether it did. On two inodes, the appends of one process could change their order. It requires n's mutex.
 func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool {
 	if entry.Version <= n.info.Version || entry.Identity != cmp.Or(n.identity.Load(), entry.Identity) ||
-		n.draft != nil && (!n.hasOnlyAppends() || n.draft.isUnresolved) {
-		return false
-	}
-	hasAppender := false
-	for _, handle := range n.handles {
-		if handle.keepsVersion() || handle.isWriter && !handle.isClosed && !handle.opener.isAppending {
-			return false
-		}
-		hasAppender = hasAppender || handle.isOpenAppender()
-	}
-	if !hasAppender {
+		!n.save.CanFollowAppends() {
 		return false
 	}
 	newest, err := p.openSameFile(p.ctx, n, p.inodes.getFilePath(n), cowstore.ErrConflict)
@@ -248,7 +178,7 @@ func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool 
 		return false
 	}
 	// A reader must not get parts of two versions.
-	if slices.ContainsFunc(n.handles, (*fileHandle).canRead) && n.reader != nil && !isPrefixOf(n.reader, newest) {
+	if n.save.CanRead() && n.reader != nil && !isPrefixOf(n.reader, newest) {
 		newest.Close()
 		return false
 	}

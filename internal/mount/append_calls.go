@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
 )
 
 const (
@@ -22,25 +22,12 @@ type appendCall struct {
 	startedAt  time.Time
 }
 
-func readWriteCount(threadID int) (uint64, error) {
-	root, err := procfs.NewFS(getProcRoot())
-	if err != nil {
-		return 0, err
-	}
-	thread, err := root.Thread(threadID, threadID)
-	if err != nil {
-		return 0, err
-	}
-	counters, err := thread.IO()
-	return counters.SyscW, err
-}
-
 // isRunning accepts nil.
-func (c *appendCall) isRunning() bool {
+func (c *appendCall) isRunning(processes process.CallInspector) bool {
 	if c == nil || time.Since(c.startedAt) > appendCallTimeout {
 		return false
 	}
-	count, err := readWriteCount(c.threadID)
+	count, err := processes.ReadWriteCount(c.threadID)
 	return err == nil && count == c.writeCount
 }
 
@@ -56,18 +43,18 @@ type appendCalls struct {
 }
 
 // continuesSmallCall reports whether the thread is in a call that has appended fewer than maxRequestSize bytes.
-func (c *appendCalls) continuesSmallCall(threadID int) bool {
-	return c.lastSize.Load() < maxRequestSize && c.continuesCall(threadID)
+func (c *appendCalls) continuesSmallCall(processes process.CallInspector, threadID int) bool {
+	return c.lastSize.Load() < maxRequestSize && c.continuesCall(processes, threadID)
 }
 
-func (c *appendCalls) continuesCall(threadID int) bool {
+func (c *appendCalls) continuesCall(processes process.CallInspector, threadID int) bool {
 	last := c.last.Load()
-	return last != nil && last.threadID == threadID && last.isRunning()
+	return last != nil && last.threadID == threadID && last.isRunning(processes)
 }
 
 // recordRequest precedes an append of length bytes. The caller holds no mutex.
-func (c *appendCalls) recordRequest(threadID, length int) {
-	if c.continuesCall(threadID) {
+func (c *appendCalls) recordRequest(processes process.CallInspector, threadID, length int) {
+	if c.continuesCall(processes, threadID) {
 		c.lastSize.Add(int64(length))
 		return
 	}
@@ -78,17 +65,17 @@ func (c *appendCalls) recordRequest(threadID, length int) {
 	if length < maxRequestBufferCount {
 		return
 	}
-	if count, err := readWriteCount(threadID); err == nil {
+	if count, err := processes.ReadWriteCount(threadID); err == nil {
 		c.last.Store(&appendCall{threadID, count, time.Now()})
 	}
 }
 
 // lockBetweenAppends locks n at a time when no system call has appended only a part of its data to n.
-func (n *kernelInode) lockBetweenAppends() (unlock func()) {
+func (v *volume) lockBetweenAppends(n *kernelInode) (unlock func()) {
 	n.appendCalls.startMutex.Lock()
 	defer n.appendCalls.startMutex.Unlock()
-	for n.appendCalls.last.Load().isRunning() {
-		time.Sleep(rescanInterval)
+	for n.appendCalls.last.Load().isRunning(v.processes) {
+		time.Sleep(process.RescanInterval)
 	}
 	n.mutex.Lock()
 	return n.mutex.Unlock

@@ -57,7 +57,6 @@ func TestSlowAppendCommitsBesideASteadyAppender(t *testing.T) {
 		return deliver()
 	})
 	header, handleID := fuse.InHeader{Caller: fuse.Caller{Pid: uint32(os.Getpid())}}, fs.files.addHandle(handle)
-	handle.inode.isAppendCommitScheduled = true // The timer would outlast the test.
 	fs.Write(nil, &fuse.WriteIn{InHeader: header, Fh: handleID, Offset: 1, Flags: syscall.O_APPEND}, []byte("2"))
 	assert.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{InHeader: header, Fh: handleID}))
 	appenders.Wait()
@@ -79,8 +78,6 @@ func runWithAppender(t *testing.T, test func(*testing.T, *clienttest.Client, *fi
 		fs, handle := openTestWriter(t, client)
 		defer fs.publisher.releaseAndLog(handle)
 		handleID := fs.files.addHandle(handle)
-		// The timer would wait for a mutex, which stops the virtual clock.
-		handle.inode.isAppendCommitScheduled = true
 		test(t, client, fs, handleID)
 	})
 }
@@ -135,7 +132,6 @@ func TestAppendsWaitForTheirUploads(t *testing.T) {
 
 func TestFailedWaitForUploadsLosesNoAppend(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
-		fs.files.getHandle(handleID).inode.isAppendCommitScheduled = true
 		content := clienttest.GenerateBlocks(1, maxRequestSize/clienttest.BlockSize)
 		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, clienttest.RefuseRequest)
 		_, status := fs.Write(nil, &fuse.WriteIn{Fh: handleID, Offset: 1, Flags: syscall.O_APPEND}, content)

@@ -82,7 +82,7 @@ func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 		Ino: n.inodeNumber, Size: size, Blocks: (n.getAllocatedSize(size) + sectorSize - 1) / sectorSize,
 		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
 	}
-	if !n.isUnlinked && !n.isRemoved {
+	if !n.save.IsUnlinked() && !n.isRemoved {
 		attributes.Nlink = 1
 	}
 	modified := cmp.Or(n.entriesChangedAt, n.info.ModifiedTime)
@@ -161,14 +161,14 @@ func (h *attributeHandler) changeAttribute(
 		return syscall.ESTALE
 	}
 	info := n.info
-	if err := cmp.Or(n.failure, apply(&info)); err != nil {
+	if err := cmp.Or(n.save.GetFailure(), apply(&info)); err != nil {
 		return err
 	}
 	info.ChangedTime = time.Now()
 	if n.draft != nil {
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
 		n.attributeEdits = append(n.attributeEdits, apply)
-	} else if !n.isUnlinked {
+	} else if !n.save.IsUnlinked() {
 		encodedLog := encodeTouchedWriteLog(n.info, info.ModifiedTime)
 		if entry, err := h.commitAttribute(n, change, encodedLog); err == nil {
 			if encodedLog != nil {

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -10,16 +9,12 @@ import (
 // maxChangedRangeCount bounds the memory of a changeSet's ranges at 16 MiB.
 const maxChangedRangeCount = 1 << 20
 
-// changeSet records how a draft differs from its base. An edit is any change but a write with O_APPEND.
+// changeSet records how a draft differs from its base.
 type changeSet struct {
 	baseSize int64
 	// ranges has all writes, and appends those with O_APPEND. Both are incomplete if the length of ranges is
 	// maxChangedRangeCount.
 	ranges, appends []cowstore.Range
-	hasEdits        bool
-	// editors have edited the draft since it was last empty. The writeback of a mapping has no known handle.
-	editors      []*fileHandle
-	hasWriteback bool
 	// followsResolvedCommit means that the base is newer than the inode's reader.
 	followsResolvedCommit bool
 	// hasEditedAppends means that an edit has removed or overwritten appended bytes.
@@ -99,10 +94,4 @@ func clipRanges(ranges []cowstore.Range, start, end int64) (clipped []cowstore.R
 		}
 	}
 	return clipped
-}
-
-// hasEdited reports whether the inode's draft may have an edit of the handle. It requires the inode's mutex.
-func (h *fileHandle) hasEdited() bool {
-	changes := &h.inode.draft.changes
-	return h.hasWrittenBack && changes.hasWriteback || slices.Contains(changes.editors, h)
 }

@@ -2,43 +2,33 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"time"
+	"os"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/filename"
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 )
-
-// publisher creates drafts, and decides when and under which name each is committed.
-type publisher struct {
-	*volume
-	spools        *spoolDirectory
-	stagingBudget *semaphore.Weighted
-	// stopping is closed when the shutdown begins.
-	stopping chan struct{}
-}
 
 // Fsync implements fuse.RawFileSystem.
 func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	return h.convertError(h.publisher.syncFile(h.files.getHandle(in.Fh), in.Unique, int(in.Pid)))
 }
 
-// syncFile publishes the handle's draft. A writer thus also publishes the writes of a killed process that shared the
-// file: a database calls fsync after it has rolled them back.
 func (p *publisher) syncFile(handle *fileHandle, requestID uint64, threadID int) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := cmp.Or(p.watchdog.checkPending(requestID), handle.getFailure()); err != nil {
+	if err := p.watchdog.checkPending(requestID); err != nil {
 		return err
 	}
-	if n.dismissKills(threadID); n.isInterrupted() && !handle.canRepair(threadID) {
-		return errWriterKilled
+	if err := handle.PrepareSync(threadID); err != nil {
+		return err
 	}
-	err := handle.selectError(p.publishDraft(n))
+	err := p.runEvent(n, handle.Sync())
 	if p.watchdog.checkPending(requestID) != nil {
 		// The kernel discards this reply, so the next fsync must report a failed save.
 		return err
@@ -46,105 +36,111 @@ func (p *publisher) syncFile(handle *fileHandle, requestID uint64, threadID int)
 	return cmp.Or(err, n.takeSaveError())
 }
 
-// publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the
-// application used.
-func (p *publisher) publishDraft(n *kernelInode) error {
-	if err := p.commitDraft(n); err != nil || n.diversion == nil {
-		return err
-	}
-	defer p.resumeAppenders(n)
-	return n.diversion.cause
-}
+// The remaining functions perform the actions of package save, and require the inode's mutex.
 
-// commitDraft stores n's draft, if it has one: under a conflict name if another machine has committed first. After a
-// transient error the draft remains. It requires n's mutex.
-func (p *publisher) commitDraft(n *kernelInode) error {
-	if n.draft == nil || n.isUnlinked {
-		return n.failure
-	}
-	if err := p.commitIndexedFiles(n); err != nil {
+func (r *saveRun) commitDraft() error {
+	n := r.inode
+	if err := r.commitIndexedFiles(n); err != nil {
 		return err
 	}
-	parent, name := p.inodes.getLocation(n)
-	if n.diversion != nil {
-		n.diversion.hasLostAppends = n.diversion.hasLostAppends || n.draft.changes.hasEditedAppends
-		if name = n.diversion.name; n.draft.size == 0 {
-			// There is no work to keep.
-			p.failInode(n, n.diversion.cause)
-			return nil
-		}
+	filePath, diversion := r.inodes.getFilePath(n), n.save.GetDiversion()
+	if diversion != nil {
+		parent, _ := r.inodes.getLocation(n)
+		filePath = r.inodes.getChildPath(parent, diversion.Name)
 	}
-	path := p.inodes.getChildPath(parent, name)
-	if n.diversion == nil {
-		path = p.inodes.getFilePath(n)
-	}
-	sharedMemory := p.copySharedMemory(n)
-	reader, err := p.commitUnderLocks(n, path)
-	switch {
-	case errors.Is(err, cowstore.ErrConflict) && n.diversion == nil:
-		p.divertInode(n, conflictLabel, err)
-		return p.commitDraft(n)
-	case errors.Is(err, errRequestAbandoned), protocol.IsResultDropped(err) && n.diversion == nil:
-		p.divertInode(n, recoveryLabel, err)
-		return p.commitDraft(n)
-	case isTransient(err) && !protocol.IsResultDropped(err):
-		return err
-	case err != nil:
-		err = n.draft.describeFailure(err)
-		p.failInode(n, err)
-		n.failedSharedMemory = sharedMemory
+	sharedMemory := r.copySharedMemory(n)
+	reader, err := r.commitUnderLocks(n, filePath)
+	if err != nil {
+		r.sharedMemory = sharedMemory
 		return err
 	}
-	p.recordDraftCommit(n, reader.Info())
+	r.recordDraftCommit(n, reader.Info())
 	n.dropDraft()
 	n.setReader(reader)
-	if n.diversion != nil {
-		p.logDiversion(p.inodes.getPath(n), reader.Info().Path, n.diversion.cause)
+	if diversion != nil {
+		r.logDiversion(r.inodes.getPath(n), reader.Info().Path, diversion.Cause)
 	}
 	return nil
 }
 
 // recordDraftCommit notes that n's draft has become the version entry. A diverted inode keeps the identity of its file,
-// and so its locks. It requires n's mutex.
+// and so its locks.
 func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 	n.info.WriteAccess.RemainingBytes = max(0, n.info.WriteAccess.RemainingBytes+n.draft.changes.baseSize-n.draft.size)
 	v.committedGrowth.Add(max(0, n.draft.size-n.draft.changes.baseSize))
 	if n.draft.writeLog != nil {
 		n.info.ExtendedAttributes = addWriteLog(n.info, n.draft.writeLog)
 	}
-	if n.diversion == nil {
-		v.recordSave(n, entry)
-	} else {
+	if diversion := n.save.GetDiversion(); diversion != nil {
 		n.recordCommit(entry)
-		n.diversion.appends = append(n.diversion.appends, n.draft.changes.appends...)
+		diversion.Appends = append(diversion.Appends, n.draft.changes.appends...)
+	} else {
+		v.recordSave(n, entry)
 	}
 }
 
-// failInode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new
-// inode. It requires n's mutex.
-func (p *publisher) failInode(n *kernelInode, cause error) {
-	p.recordFailedSave(n, cause)
-	p.recordFailedDatabaseFile(n)
-	n.failure, n.failedAt = cmp.Or(n.failure, cause), time.Now()
-	if n.diversion != nil && n.draft != nil && len(n.draft.changes.appends) > 0 {
-		n.failAppenders(n.diversion)
+// detectConflict ignores a conflict that a lock can resolve, and does not wait for the catalog.
+func (p *publisher) detectConflict(n *kernelInode) error {
+	if n.draft.isUnresolved || n.usesLocks {
+		return nil
 	}
-	if d := n.draft; d != nil && d.size > 0 && !n.isUnlinked && !d.spool.isUnused() {
-		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
-			d.cancelReplacement()
-			p.keepRefusedDraft(n)
-		}
-		p.saveLocalCopy(n, cause)
+	if diversion := n.save.GetDiversion(); diversion != nil {
+		return diversion.Cause
 	}
-	n.dropDraft()
+	ctx, cancel := context.WithTimeout(p.ctx, refreshTimeout)
+	defer cancel()
+	filePath := p.inodes.getFilePath(n)
+	entry, err := p.client.Stat(ctx, filePath)
+	if entry.Version == n.info.Version || isTransient(err) || errors.Is(err, os.ErrPermission) || ctx.Err() != nil {
+		return nil
+	}
+	if err := p.rebaseAfterConflict(p.ctx, n, filePath, cowstore.ErrConflict); errors.Is(err, cowstore.ErrConflict) {
+		return err
+	}
+	return nil
+}
+
+func (p *publisher) divertInode(n *kernelInode, label save.Label, diversion *save.Diversion) {
+	p.recordFailedSave(n, diversion.Cause)
+	_, name := p.inodes.getLocation(n)
+	diversion.Name = filename.FormatDiverted(name, string(label))
+	diversion.File, diversion.FilePath = n.info, p.inodes.getFilePath(n)
+	n.info.Version, n.draft.isUnresolved = 0, false
 	p.inodes.detachInode(n)
 }
 
-func (p *publisher) isStopping() bool {
-	select {
-	case <-p.stopping:
-		return true
-	default:
-		return false
+func (v *volume) logDiversion(intendedPath, actualPath string, cause error) {
+	v.logger.Warn("saved under another name", "path", intendedPath, "saved_as", actualPath, "cause", cause)
+}
+
+func (r *saveRun) discardDraft(cause error) {
+	n := r.inode
+	if n.draft != nil && n.save.GetDiversion() == nil {
+		r.recordFailedSave(n, cause)
 	}
+	if r.recordFailedDatabaseFile(n); r.sharedMemory != nil {
+		n.failedSharedMemory = r.sharedMemory
+	}
+	if d := n.draft; d != nil && d.size > 0 && !n.save.IsUnlinked() && !d.spool.isUnused() {
+		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
+			d.cancelReplacement()
+			r.keepRefusedDraft(n)
+		}
+		r.saveLocalCopy(n, cause)
+	}
+	n.dropDraft()
+	r.inodes.detachInode(n)
+}
+
+func (r *saveRun) reopenFile(action save.Action) error {
+	n, ctx := r.inode, r.ctx
+	if action.IsForAppenders {
+		ctx = r.fileCtx
+	}
+	newest, err := r.openSameFile(ctx, n, action.Path, action.Diversion.Cause)
+	if err != nil {
+		return err
+	}
+	r.divertedReader = n.reader
+	return r.rebaseInode(n, newest)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // SQLite in WAL mode keeps one state in the files NAME, NAME-wal and NAME-shm, and recovers it after any kill. To
@@ -32,12 +33,11 @@ func (v *volume) listRangeHolders(processID int, file entryName) []*lockHolder {
 		func(holder *lockHolder) bool { return v.inodes.getEntryName(holder.handle.inode) != file })
 }
 
-// findDatabaseHolder returns the holder of SQLite's locks, by the handle's opener, on the database that the handle's
-// file belongs to, or nil.
-func (v *volume) findDatabaseHolder(handle *fileHandle) *lockHolder {
-	database := v.getDatabaseName(handle.inode)
+// findDatabaseHolder returns the holder of SQLite's locks, by the process, on the database that n belongs to, or nil.
+func (v *volume) findDatabaseHolder(n *kernelInode, processID int) *lockHolder {
+	database := v.getDatabaseName(n)
 	database.name = strings.TrimSuffix(database.name, rollbackJournalSuffix)
-	for _, holder := range v.listRangeHolders(handle.opener.processID, database) {
+	for _, holder := range v.listRangeHolders(processID, database) {
 		if held, _ := holder.ListRanges(); slices.ContainsFunc(held, isDatabaseLock) {
 			return holder
 		}
@@ -47,7 +47,7 @@ func (v *volume) findDatabaseHolder(handle *fileHandle) *lockHolder {
 
 // canRollBack reports whether the handle is that of an SQLite connection with a journal file or a write-ahead log.
 func (v *volume) canRollBack(handle *fileHandle) bool {
-	holder := v.findDatabaseHolder(handle)
+	holder := v.findDatabaseHolder(handle.inode, handle.GetOpener().ProcessID)
 	if holder == nil {
 		return false
 	}
@@ -55,7 +55,7 @@ func (v *volume) canRollBack(handle *fileHandle) bool {
 	journals := []entryName{database.addSuffix(rollbackJournalSuffix), database.addSuffix(logSuffix)}
 	return slices.ContainsFunc(v.files.listHandles(),
 		func(h *fileHandle) bool {
-			return h.isWriter && slices.Contains(journals, v.inodes.getEntryName(h.inode))
+			return h.IsWriter() && slices.Contains(journals, v.inodes.getEntryName(h.inode))
 		})
 }
 
@@ -65,34 +65,28 @@ func isDatabaseLock(held cowstore.LockInfo) bool {
 	return held.Offset >= lockBytesOffset && getLockEnd(held.Range) <= lockBytesOffset+lockByteCount
 }
 
-// detectWriteAheadLog precedes the first change of a draft through the handle. It requires the inode's mutex.
-func (v *volume) detectWriteAheadLog(handle *fileHandle) {
-	n := handle.inode
+// isDatabaseFile reports whether n is a file of a database that the process uses in WAL mode. It requires n's mutex.
+func (v *volume) isDatabaseFile(n *kernelInode, processID int) bool {
 	_, name := v.inodes.getLocation(n)
-	handle.usesWriteAheadLog = (n.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
-		len(v.listRangeHolders(handle.opener.processID, v.getDatabaseName(n).addSuffix(sharedMemorySuffix))) > 0
-	if handle.usesWriteAheadLog || !n.draft.changes.hasEdits {
-		n.usesWriteAheadLog.Store(handle.usesWriteAheadLog)
-	}
+	return (n.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
+		len(v.listRangeHolders(processID, v.getDatabaseName(n).addSuffix(sharedMemorySuffix))) > 0
 }
 
 // commitIndexedFiles precedes a commit of n. If that is NAME-shm, it commits the writes that n describes: while a dead
 // mount's locks last, SQLite trusts that file. It returns only a transient error. It requires n's mutex.
-func (p *publisher) commitIndexedFiles(n *kernelInode) (err error) {
+func (p *publisher) commitIndexedFiles(n *kernelInode) error {
 	parent, name := p.inodes.getLocation(n)
 	databaseName, isIndex := strings.CutSuffix(name, sharedMemorySuffix)
-	if !isIndex || !n.usesWriteAheadLog.Load() || n.diversion != nil {
+	if !isIndex || !n.save.UsesWriteAheadLog() || n.save.GetDiversion() != nil {
 		return nil
 	}
 	for _, name := range []string{databaseName + logSuffix, databaseName} {
-		if file := p.inodes.getChild(parent, name); file != nil && file.usesWriteAheadLog.Load() {
+		if file := p.inodes.getChild(parent, name); file != nil && file.save.UsesWriteAheadLog() {
 			file.mutex.Lock()
-			if !file.isInterrupted() {
-				err = p.commitDraft(file)
-			}
+			err := p.runEvent(file, file.save.CommitBeforeIndex())
 			// That inode keeps any other error for its writers.
 			if file.mutex.Unlock(); isTransient(err) {
-				return err
+				return errcode.Unavailable.Errorf("commit %q: %s", name, err.Error())
 			}
 		}
 	}
@@ -105,8 +99,8 @@ func (v *volume) listJournalLocks(n *kernelInode) (locks []*cowstore.Lock) {
 	if _, name := v.inodes.getLocation(n); !strings.HasSuffix(name, rollbackJournalSuffix) {
 		return nil
 	}
-	for _, handle := range n.draft.changes.editors {
-		holder := v.findDatabaseHolder(handle)
+	for _, processID := range n.save.ListEditors() {
+		holder := v.findDatabaseHolder(n, processID)
 		if holder != nil && holder.hasPartialLock() && !slices.Contains(locks, holder.Lock) {
 			locks = append(locks, holder.Lock)
 		}
@@ -114,19 +108,15 @@ func (v *volume) listJournalLocks(n *kernelInode) (locks []*cowstore.Lock) {
 	return locks
 }
 
-// publishRollbackJournal follows the commit of a database before holder releases an exclusive range of it. SQLite may
-// end a transaction by an unsynced change of its open journal, without which the next holder would roll it back.
+// publishRollbackJournal follows the commit of a database before holder releases an exclusive range of it.
 func (h *lockHandler) publishRollbackJournal(holder *lockHolder) error {
 	parent, name := h.inodes.getLocation(holder.handle.inode)
 	journal := h.inodes.getChild(parent, name+rollbackJournalSuffix)
-	if journal == nil || !holder.hasPartialLock() || holder.mayBeKilled() {
+	if journal == nil || !holder.hasPartialLock() || h.mayBeKilled(holder) {
 		return nil
 	}
-	defer journal.lockBetweenAppends()()
-	if journal.isInterrupted() || !slices.ContainsFunc(journal.listDirtyHandles(), holder.ownsHandle) {
-		return nil
-	}
-	return h.publisher.publishDraft(journal)
+	defer h.lockBetweenAppends(journal)()
+	return h.publisher.runEvent(journal, journal.save.EndTransaction(holder.describe()))
 }
 
 // rollbackJournalHeaderSize is how many bytes SQLite zeroes to invalidate a journal that it keeps.
@@ -142,8 +132,9 @@ func (p *publisher) publishTransaction(handle *fileHandle) error {
 	if _, name := p.inodes.getLocation(handle.inode); !strings.HasSuffix(name, rollbackJournalSuffix) {
 		return nil
 	}
-	if holder := p.findDatabaseHolder(handle); holder != nil && holder.hasPartialLock() {
-		return (&lockHandler{p.volume, p}).publishWrites(holder, cowstore.Range{}, p.publishDraft)
+	holder := p.findDatabaseHolder(handle.inode, handle.GetOpener().ProcessID)
+	if holder != nil && holder.hasPartialLock() {
+		return (&lockHandler{p.volume, p}).publishWrites(holder, cowstore.Range{}, true)
 	}
 	return nil
 }

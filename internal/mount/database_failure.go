@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -11,7 +10,7 @@ import (
 
 // recordFailedDatabaseFile precedes the failure of n. It requires n's mutex.
 func (v *volume) recordFailedDatabaseFile(n *kernelInode) {
-	if n.usesWriteAheadLog.Load() && !n.isUnlinked {
+	if n.save.UsesWriteAheadLog() && !n.save.IsUnlinked() {
 		v.failedDatabaseFiles.Store(n, nil)
 	}
 }
@@ -30,7 +29,7 @@ func (v *volume) checkDatabaseLog(parent *kernelInode, name string) error {
 			continue
 		}
 		failed.mutex.RLock()
-		cause, isOpen := failed.failure, failed.hasOpenWriter()
+		cause, isOpen := failed.save.GetFailure(), failed.save.HasOpenWriter()
 		if failed.mutex.RUnlock(); cause != nil && isOpen {
 			return fmt.Errorf("close every connection to %q, because writes to %q have failed: %w",
 				databaseName, failedName, cause)
@@ -43,7 +42,7 @@ func (v *volume) checkDatabaseLog(parent *kernelInode, name string) error {
 func (v *volume) copySharedMemory(n *kernelInode) []byte {
 	// That is the index of a log of 2 GiB.
 	const maxSize = 4 << 20
-	if _, name := v.inodes.getLocation(n); strings.HasSuffix(name, sharedMemorySuffix) && n.usesWriteAheadLog.Load() &&
+	if _, name := v.inodes.getLocation(n); strings.HasSuffix(name, sharedMemorySuffix) && n.save.UsesWriteAheadLog() &&
 		n.draft.size <= maxSize {
 		if content, err := readPadded(n.draft, 0, int(n.draft.size)); err == nil {
 			return content
@@ -55,13 +54,8 @@ func (v *volume) copySharedMemory(n *kernelInode) []byte {
 // getFailedSharedMemory returns the bytes from offset on that serve the mappings of a failed NAME-shm, in which an
 // error would raise SIGBUS, or nil. It requires the mutex, at least for reading.
 func (n *kernelInode) getFailedSharedMemory(offset int64) []byte {
-	if n.failure == nil || offset >= int64(len(n.failedSharedMemory)) {
+	if n.save.GetFailure() == nil || offset >= int64(len(n.failedSharedMemory)) {
 		return nil
 	}
 	return n.failedSharedMemory[offset:]
-}
-
-// hasOpenWriter requires the mutex, at least for reading.
-func (n *kernelInode) hasOpenWriter() bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed })
 }

@@ -41,6 +41,10 @@ func (h *directoryHandler) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status 
 // ReadDir implements fuse.RawFileSystem.
 func (h *directoryHandler) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	directory, handle := h.inodes.getInode(in.NodeId), h.directories.getHandle(in.Fh)
+	if handle == nil {
+		// The watchdog has answered, and the process has closed the directory.
+		return fuse.EBADF
+	}
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
 	if in.Offset == 0 || handle.listing == nil {

@@ -4,8 +4,9 @@
 // not one name: a name gets a new inode when another machine commits, and when a writer opens a file that only readers
 // have open. The inode API of go-fuse cannot express that, so the package implements the raw protocol.
 //
-// Writes collect in an inode's draft. fsync publishes the draft, and so does the last close (close.go), which the
-// package tells from other closes by inspecting /proc (process.go). Appends need no close (append.go).
+// Writes collect in an inode's draft. Package save decides when that is committed, and publisher performs its actions.
+// Package process tells the last close from others, and a kill from an exit. All lookups and listings of the kernel go
+// through namespaceReader.
 //
 // A request passes through supervisor, which bounds its duration, and permissionFilter to a handler of fileSystem.
 //

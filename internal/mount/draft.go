@@ -4,12 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -17,8 +18,6 @@ import (
 
 // minConcurrentSpoolSize is the length of a write whose copy takes longer than waking another thread.
 const minConcurrentSpoolSize = 512 << 10
-
-var errMayBeCommitted = errors.New("a commit without a response may have stored the writes")
 
 // draft is the uncommitted content of an inode, whose mutex guards it.
 //
@@ -55,19 +54,13 @@ type draft struct {
 	attributeChanges []cowstore.OperationOption
 	// writeLog is the value of writeLogAttribute in the next commit, or nil.
 	writeLog []byte
-	// isInterrupted means that a producer was killed, or may have been. A close does not publish such a draft.
-	isInterrupted bool
-	// conflict is set once the truncation is known to conflict with a newer version.
-	conflict error
-	// mayBeObserved means that other holders of locks may rely on the killed one's writes, so those stay visible.
-	mayBeObserved bool
 }
 
 // newDraft returns a draft with the content of n.
 func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	if n.reader == nil && n.info.Size > 0 {
 		// The last handle is released, so the draft would have zeros instead.
-		return nil, errRequestAbandoned
+		return nil, save.ErrAbandoned
 	}
 	blockSize, err := p.client.GetBlockSize(p.fileCtx)
 	d := &draft{volume: p.volume, inode: n, size: n.info.Size, baseVersion: n.info.Version}
@@ -75,7 +68,7 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	d.changes.baseSize, d.baseModifiedTime = d.size, n.info.ModifiedTime
 	base := n.info
 	base.Path = p.inodes.getPath(n)
-	if d.spool = p.spools.newSpool(base); n.isUnlinked {
+	if d.spool = p.spools.newSpool(base); n.save.IsUnlinked() {
 		d.spool.recordError(errSpoolUnlinked)
 	}
 	if err == nil && d.size > 0 {
@@ -154,7 +147,7 @@ func (d *draft) endStaging(sample contentSample) error {
 		sample = contentSample{content: d.staged.content}
 	}
 	var base *cowstore.Reader
-	if d.size >= minSharedSize && !d.inode.isUnlinked {
+	if d.size >= minSharedSize && !d.inode.save.IsUnlinked() {
 		if base = (&baseFinder{d.volume, d, sample}).findBase(); base != nil {
 			defer base.Close()
 		}
@@ -206,6 +199,17 @@ func (d *draft) copyRange(source io.ReaderAt, bytes cowstore.Range, offset int64
 		if err := d.writeAt(buffer, offset+copied); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// appendRanges appends the ranges of source.
+func (d *draft) appendRanges(source io.ReaderAt, ranges []cowstore.Range) error {
+	for _, appended := range ranges {
+		if err := d.copyRange(source, appended, d.size); err != nil {
+			return err
+		}
+		d.changes.addAppend(d.size-appended.Length, appended.Length)
 	}
 	return nil
 }
@@ -322,9 +326,9 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	}
 	ctx, cancel := context.WithCancel(d.volume.fileCtx)
 	defer cancel()
-	if d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
-		if d.inode.cancelCommit.Store(&cancel); d.inode.hasAbandonedRequest.Load() {
-			return nil, errRequestAbandoned
+	if d.inode.save.IsCancelable() {
+		if d.inode.cancelCommit.Store(&cancel); d.inode.save.IsAbandoned() {
+			return nil, save.ErrAbandoned
 		}
 	}
 	if d.writeLog, err = d.encodeWriteLog(); isTransient(err) {
@@ -339,7 +343,7 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
 	if errors.Is(err, context.Canceled) && !isTransient(err) && d.volume.fileCtx.Err() == nil {
 		d.hasLostTransaction = true
-		return nil, errRequestAbandoned
+		return nil, save.ErrAbandoned
 	}
 	if !isUnknown {
 		return d.file.Committed(), err
@@ -350,23 +354,11 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	}
 	d.recordResolvedCommit(result)
 	reader, err := d.volume.client.OpenVersion(d.volume.fileCtx, path, d.baseVersion)
-	if err != nil && !isTransient(err) && d.inode.hasOnlyAppends() {
+	if err != nil && !isTransient(err) && d.inode.save.HasOnlyAppends() {
 		// Other appends have superseded the version, so the draft's empty remainder moves to the newest one.
 		return nil, cowstore.ErrConflict
 	}
 	return reader, err
-}
-
-// describeFailure removes the class of cause if all changes may be committed already: its errno would tell a program
-// that the file is unchanged.
-func (d *draft) describeFailure(cause error) error {
-	isCommitted := d.changes.followsResolvedCommit && !d.changes.hasEdits && len(d.changes.ranges) == 0
-	mayBeCommitted := isCommitted || d.isUnresolved ||
-		d.inode.diversion != nil && errors.Is(d.inode.diversion.cause, errMayBeCommitted)
-	if !mayBeCommitted || isTransient(cause) || errors.Is(cause, errWriterKilled) {
-		return cause
-	}
-	return fmt.Errorf("%w: %s", errMayBeCommitted, cause.Error())
 }
 
 // resolveCommit learns the outcome of the last commit, if that is unknown, so that none of its changes is repeated. It
@@ -390,6 +382,7 @@ func (d *draft) recordResolvedCommit(result cowstore.CommitResult) {
 	committed := result.Files[len(result.Files)-1]
 	d.volume.recordDraftCommit(d.inode, committed)
 	d.baseVersion, d.changes = committed.Version, changeSet{baseSize: d.size, followsResolvedCommit: true}
+	d.inode.save.RecordResolvedCommit()
 }
 
 // listOptions returns the precondition and the attributes of the commit.

@@ -6,10 +6,11 @@ import (
 	"os"
 	"syscall"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 var errPathLimit = errors.New("a name or a path is too long")
@@ -78,12 +79,9 @@ func replaceError(err, class error, errno syscall.Errno) error {
 	return err
 }
 
-// isTransient reports whether a write or a commit failed because of an outage, and the draft still has its content.
-func isTransient(err error) bool {
-	return errcode.IsTransient(err) || errors.Is(err, cowstore.ErrOutcomeUnknown)
-}
-
 // isTransactionClosed reports whether a commit was refused because its transaction had ended.
 func isTransactionClosed(err error) bool {
 	return errors.Is(err, cowstore.ErrLeaseExpired) || errors.Is(err, cowstore.ErrAborted)
 }
+
+func isTransient(err error) bool { return save.IsTransient(err) }

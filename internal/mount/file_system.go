@@ -3,6 +3,8 @@ package mount
 import (
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
@@ -33,12 +35,13 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
 		fileCtx: client.NewTransferContext(ctx), namespace: catalogNamespace{client},
+		processes: &process.Proc{}, unmounting: make(chan struct{}),
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxTemporaryPinCount),
 	}
-	v.inodes = newInodeTable(root, &v.locks)
+	v.inodes = newInodeTable(v.newInode(kindEntry, root), &v.locks)
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),
-		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),
+		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), appendCommitDelay: defaultAppendCommitDelay,
 	}
 	resolver := &resolver{volume: v, publisher: publisher}
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}

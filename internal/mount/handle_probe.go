@@ -2,55 +2,41 @@ package mount
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 )
 
-// handleProbes finds the handle of another process's descriptor or mapping, which /proc does not show: a thread of the
-// mount causes a request that names it. The result is nil unless the mount may trace the process. The zero value is
-// ready for use.
-type handleProbes struct {
-	// results maps the ID of each probing thread to a *fileHandle, which is nil until the request.
-	results sync.Map
+// probeTable maps the ID of each probing thread to the *save.Handle that its request has named, which is nil until the
+// request. The zero value is empty.
+type probeTable struct{ results sync.Map }
+
+// recordRequest reports whether the thread's request on handle is a probe. Such a FLUSH must have no other effect.
+func (t *probeTable) recordRequest(threadID int, handle *fileHandle) bool {
+	return t.results.CompareAndSwap(threadID, (*save.Handle)(nil), handle.Handle)
 }
 
-// findHandle closes a duplicate of descriptor, which sends a FLUSH.
-func (p *handleProbes) findHandle(holderThreadID, descriptor int) *fileHandle {
-	pidfd, err := unix.PidfdOpen(inspectProcess(holderThreadID).processID, 0)
-	if err != nil {
-		return nil
-	}
-	defer unix.Close(pidfd)
-	return p.runProbe(func() {
-		if duplicate, err := unix.PidfdGetfd(pidfd, descriptor, 0); err == nil {
-			_ = unix.Close(duplicate)
-		}
-	})
+// handleProbe is the process.HandleProbe of a search on inode.
+type handleProbe struct {
+	*volume
+	inode        *kernelInode
+	otherHandles []*save.Handle
 }
 
-// findMappedHandle drops the first page of mapping and reads a byte of it, whose page fault sends a READ.
-func (p *handleProbes) findMappedHandle(processID int, mapping *procfs.ProcMap, dropPage func(int64)) *fileHandle {
-	return p.runProbe(func() {
-		dropPage(mapping.Offset)
-		_, _ = unix.ProcessVMReadv(processID, []unix.Iovec{{Base: new(byte), Len: 1}},
-			[]unix.RemoteIovec{{Base: mapping.StartAddr, Len: 1}}, 0)
-	})
-}
-
-func (p *handleProbes) runProbe(sendRequest func()) *fileHandle {
+// IsOtherHandle implements process.HandleProbe.
+func (p handleProbe) IsOtherHandle(sendRequest func()) bool {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	threadID := unix.Gettid()
-	p.results.Store(threadID, (*fileHandle)(nil))
+	p.probes.results.Store(threadID, (*save.Handle)(nil))
 	sendRequest()
-	result, _ := p.results.LoadAndDelete(threadID)
-	handle, _ := result.(*fileHandle)
-	return handle
+	result, _ := p.probes.results.LoadAndDelete(threadID)
+	handle, _ := result.(*save.Handle)
+	return slices.Contains(p.otherHandles, handle)
 }
 
-// recordRequest reports whether the thread's request on handle is a probe. Such a FLUSH must have no other effect.
-func (p *handleProbes) recordRequest(threadID int, handle *fileHandle) bool {
-	return p.results.CompareAndSwap(threadID, (*fileHandle)(nil), handle)
-}
+// DropPage implements process.HandleProbe.
+func (p handleProbe) DropPage(offset int64) { p.server.InodeNotify(p.inode.id, offset, 1) }

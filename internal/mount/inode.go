@@ -3,10 +3,11 @@ package mount
 import (
 	"cmp"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -50,13 +51,9 @@ type kernelInode struct {
 	// wasOverwritten means that another machine has written over this temporary file.
 	wasOverwritten atomic.Bool
 	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
-	closeMutex sync.Mutex
-	flushCount atomic.Uint64
-	// hasAbandonedRequest means that a write or a close has failed without its handler's knowledge. It diverts the draft.
-	hasAbandonedRequest atomic.Bool
-	// usesWriteAheadLog means that an outage diverts no write to the file, which is a part of a database (database.go).
-	usesWriteAheadLog atomic.Bool
-	appendCalls       appendCalls
+	closeMutex  sync.Mutex
+	flushCount  atomic.Uint64
+	appendCalls appendCalls
 	// cancelCommit ends the attempts of the last commit that would publish a save under the file's name.
 	cancelCommit atomic.Pointer[context.CancelFunc]
 	// timedOutAt is when a request on one of the inode's handles last timed out.
@@ -75,7 +72,8 @@ type kernelInode struct {
 	// commitCount counts this inode's changes to the catalog.
 	commitCount uint64
 	provenance  provenance
-	handles     []*fileHandle
+	// save has the handles, and decides what becomes of the draft.
+	save *save.File
 	// reservedPinCount is the inode's share of the volume's pins.
 	reservedPinCount int64
 	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
@@ -89,10 +87,6 @@ type kernelInode struct {
 	draft *draft
 	// reservedTransaction is set while appends are rebased in a turn.
 	reservedTransaction *cowstore.Transaction
-	// isAppendCommitScheduled means that a timer will publish the draft if it has only appends.
-	isAppendCommitScheduled bool
-	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.
-	isUnlinked bool
 	// isRemoved means that a lock has found the file removed or replaced.
 	isRemoved bool
 	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
@@ -101,17 +95,13 @@ type kernelInode struct {
 	nameLock *cowstore.NameLock
 	// entriesChangedAt is when an uncommitted file entered or left this directory, unless its entry has changed since.
 	entriesChangedAt time.Time
-	// diversion is set once the inode's writes can no longer be published under its name.
-	diversion *diversion
-	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
-	failure  error
-	failedAt time.Time
 	// failedSharedMemory is the content of NAME-shm whose commit has failed (database_failure.go).
 	failedSharedMemory []byte
 }
 
-func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
+func (v *volume) newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
 	n := &kernelInode{kind: kind, fileType: info.Type, info: info, refreshedAt: time.Now()}
+	n.save = save.NewFile(saveEnvironment{v, n}, v.processes)
 	n.identity.Store(info.Identity)
 	return n
 }
@@ -158,19 +148,6 @@ func (n *kernelInode) recordCommit(entry cowstore.FileInfo) {
 	n.commitCount++
 }
 
-// hasOnlyReaders reports whether the inode has readers that are entitled to an unchanging version.
-func (n *kernelInode) hasOnlyReaders() bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return !h.isWriter }) && !n.hasWriters()
-}
-
-func (n *kernelInode) hasWriters() bool {
-	return n.draft != nil || n.hasOpenWriter()
-}
-
-func (n *kernelInode) listDirtyHandles() []*fileHandle {
-	return slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !h.isDirty })
-}
-
 // setReader takes ownership of reader, which may be nil.
 func (n *kernelInode) setReader(reader *cowstore.Reader) {
 	defer n.closeUnusedReader(n.reader)
@@ -183,9 +160,6 @@ func (n *kernelInode) dropDraft() {
 	if n.draft != nil {
 		n.draft.close()
 		n.draft, n.attributeEdits = nil, nil
-	}
-	for _, handle := range n.handles {
-		handle.contribution = contribution{}
 	}
 }
 

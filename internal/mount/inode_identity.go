@@ -8,7 +8,7 @@ import (
 // registerIdentity records the identity that the catalog has given to n's file. An inode keeps the identity under which
 // it has locks, so that they can be released. For a file, it requires n's mutex.
 func (t *inodeTable) registerIdentity(n *kernelInode, identity uint64) {
-	hasLocks := n.usesLocks && (n.diversion != nil || len(t.locks.listHolders(n)) > 0)
+	hasLocks := n.usesLocks && (n.save.GetDiversion() != nil || len(t.locks.listHolders(n)) > 0)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if old := n.identity.Load(); old == 0 || old != identity && !hasLocks {
@@ -107,7 +107,7 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 // markUnlinked records that n was removed or replaced through this mount. The kernel never revives such a directory, so
 // a restored one gets a new inode. It requires n's mutex.
 func (t *inodeTable) markUnlinked(n *kernelInode) {
-	n.isUnlinked = true
+	n.save.Unlink()
 	n.releaseName()
 	if n.draft != nil {
 		n.draft.spool.recordError(errSpoolUnlinked)

@@ -6,8 +6,6 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
-
-	"github.com/timbrel-animation/cowstore"
 )
 
 // localInodeBase is above the catalog's inode numbers. Nodes that have none, such as new files, are numbered from it.
@@ -40,9 +38,8 @@ type inodeTable struct {
 	locks           *lockTable
 }
 
-func newInodeTable(rootInfo cowstore.FileInfo, locks *lockTable) *inodeTable {
-	root := newInode(kindEntry, rootInfo)
-	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
+func newInodeTable(root *kernelInode, locks *lockTable) *inodeTable {
+	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: root.info.Path, referenceCount: 1}
 	t := &inodeTable{
 		byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, byIdentity: map[uint64][]*kernelInode{},
 		stranded: map[uint64]*kernelInode{}, locks: locks,
@@ -56,6 +53,13 @@ func (t *inodeTable) getInode(id uint64) *kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.byID[id]
+}
+
+// holdInode keeps an inode of the kernel in the table until release is called, even if the kernel forgets it.
+func (t *inodeTable) holdInode(id uint64) (release func()) {
+	n := t.getInode(id)
+	t.addReference(n)
+	return func() { t.releaseInode(n, 1) }
 }
 
 func (t *inodeTable) getLocation(n *kernelInode) (parent *kernelInode, name string) {
@@ -149,8 +153,8 @@ func (t *inodeTable) detachInode(n *kernelInode) {
 	removeLink(n)
 }
 
-// moveInode attaches n at name, and detaches the inode that was there. It only detaches n if a lookup has applied a later
-// move of parent to below n.
+// moveInode attaches n at name, and detaches the inode that was there. It only detaches n if a lookup has applied a
+// later move of parent to below n.
 func (t *inodeTable) moveInode(n, parent *kernelInode, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

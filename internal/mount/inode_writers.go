@@ -20,7 +20,7 @@ func (r *resolver) attachMovedWriters(entry cowstore.FileInfo, parent *kernelIno
 	return slices.ContainsFunc(r.inodes.listFileInodes(entry.Identity), func(n *kernelInode) bool {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		return n.hasWriters() && n.diversion == nil && n.failure == nil &&
+		return n.save.HasWriters() && n.save.GetDiversion() == nil && n.save.GetFailure() == nil &&
 			(n.matchesEntry(entry) || r.publisher.followWriters(n, entry)) && r.inodes.attachInode(n, parent, name)
 	})
 }
@@ -46,8 +46,8 @@ func (p *publisher) followWriters(n *kernelInode, entry cowstore.FileInfo) bool 
 	// Another machine's touch does not conflict with the creation of the file.
 	isTouched := n.info.Version == 0 && entry.Type == cowstore.TypeFile && entry.Size == 0
 	isSameFile := entry.Identity == n.identity.Load() || isTouched
-	if entry.Version <= n.info.Version || !isSameFile || !n.hasWriters() || n.isInterrupted() ||
-		n.draft != nil && n.draft.isUnresolved || slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
+	if entry.Version <= n.info.Version || !isSameFile || !n.save.HasWriters() || n.save.IsInterrupted() ||
+		n.draft != nil && n.draft.isUnresolved || n.save.KeepsVersion() {
 		return false
 	}
 	mayMerge := entry.Inode != n.info.Inode || p.locks.hasPartialLock(n)
@@ -66,13 +66,13 @@ func (p *publisher) pollWriters(ctx context.Context) {
 func (p *publisher) followMovedWriters(ctx context.Context) {
 	for _, handle := range p.files.listHandles() {
 		n := handle.inode
-		if !handle.isWriter || n.identity.Load() == 0 {
+		if !handle.IsWriter() || n.identity.Load() == 0 {
 			continue
 		}
 		inode := n.getInfo().Inode
 		if entry, err := p.client.Stat(ctx, cowstore.JoinInodePath(inode, "")); err == nil && entry.Inode != inode {
 			n.mutex.Lock()
-			if n.diversion == nil && n.failure == nil && !n.isUnlinked {
+			if n.save.GetDiversion() == nil && n.save.GetFailure() == nil && !n.save.IsUnlinked() {
 				p.followWriters(n, entry)
 			}
 			n.mutex.Unlock()
@@ -110,7 +110,8 @@ func (v *volume) propagateUnlink(n *kernelInode) {
 	for _, other := range v.inodes.listFileInodes(n.identity.Load()) {
 		unlock := lockInodes(n, other)
 		// A newer version is that of a file which another machine has put at n's name since.
-		if n.isUnlinked && other.diversion == nil && other.kind == kindEntry && other.info.Version <= n.info.Version {
+		if n.save.IsUnlinked() && other.save.GetDiversion() == nil && other.kind == kindEntry &&
+			other.info.Version <= n.info.Version {
 			v.inodes.markUnlinked(other)
 		}
 		unlock()

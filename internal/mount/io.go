@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -10,6 +9,8 @@ import (
 	"sort"
 	"syscall"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -32,22 +33,15 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	n := handle.inode
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	failure := n.failure
-	// Any other request fills the page cache, which all handles share. Its error could raise SIGBUS.
+	// Any other request fills the page cache, which all handles share.
 	fillsCache := in.ReadFlags&fuse.READ_LOCKOWNER == 0
-	if !fillsCache {
-		failure = cmp.Or(failure, handle.getFailure())
-	} else if memory := n.getFailedSharedMemory(int64(in.Offset)); memory != nil {
+	if memory := n.getFailedSharedMemory(int64(in.Offset)); memory != nil && fillsCache {
 		return fuse.ReadResultData(buffer[:copy(buffer[:in.Size], memory)]), fuse.OK
 	}
-	if handle.isOutdated || fillsCache && n.hasOutdatedReader() {
-		// sendfile and page faults must not return parts of two versions either.
-		failure = cmp.Or(failure, errOutdatedReader)
+	if err := handle.CheckRead(fillsCache); err != nil {
+		return nil, h.convertError(err)
 	}
-	if failure != nil {
-		return nil, h.convertError(failure)
-	}
-	if !h.canMapDirectHandles() && n.hasWriters() {
+	if !h.canMapDirectHandles() && n.save.HasWriters() {
 		n.pageReads.addRead(cowstore.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
 	}
 	readAt := n.getContent().ReadAt
@@ -103,23 +97,22 @@ func (h *fileHandler) invalidateWrite(handle *fileHandle, nodeID uint64, update 
 	h.server.InodeNotify(handle.inode.id, update.written.Offset, update.written.Length)
 }
 
-// writeBack accepts pages after a lapse too: the kernel would discard them, and tell only an fsync.
 func (h *fileHandler) writeBack(handle *fileHandle, pages []byte, offset int64) error {
 	n := handle.inode
-	n.followMappers(h.device)
+	h.followMappers(n)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if memory := n.getFailedSharedMemory(offset); memory != nil {
 		copy(memory, pages)
 		return nil
 	}
-	return h.publisher.applyChange(n, func(d *draft) error {
-		handle.updateAbandonment()
-		if _, lapse := h.locks.listRequiredLocks(n); lapse != nil {
-			h.publisher.divertInode(n, conflictLabel, lapse)
-		}
-		writers, err := d.writePages(pages, offset)
-		n.recordWriteback(writers)
+	var writers []*lockHolder
+	listWriters := func() []save.LockHolder {
+		isShared := func(holder *lockHolder) bool { return len(holder.listExclusiveRanges()) == 0 }
+		return describeHolders(slices.DeleteFunc(writers, isShared))
+	}
+	return h.publisher.runChange(n, handle.WriteBack(listWriters), func(d *draft) (err error) {
+		writers, err = d.writePages(pages, offset)
 		return err
 	})
 }
@@ -135,21 +128,15 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 		return d.writeAt(data, offset)
 	}
 	if in.Flags&syscall.O_APPEND != 0 &&
-		(int64(in.Offset) == handle.inode.getInfo().Size || !hasNoAppendFlag(int(in.Pid))) {
-		if err := handle.inode.prepareAppend(int(in.Pid), len(data)); err != nil {
+		(int64(in.Offset) == handle.inode.getInfo().Size || !h.processes.HasNoAppendFlag(int(in.Pid))) {
+		if err := h.prepareAppend(handle.inode, int(in.Pid), len(data)); err != nil {
 			return nil, err
 		}
-		err = h.publisher.appendData(handle, in.Unique, int64(len(data)), func(d *draft, offset int64) error {
-			if handle.isDirty {
-				handle.recordWriter(int(in.Pid))
-			}
-			return write(d, offset)
-		})
+		err = h.publisher.appendData(handle, &in.InHeader, int64(len(data)), write)
 	} else {
-		err = h.publisher.modifyFile(handle, in.Unique, int64(in.Offset)+int64(len(data)), func(d *draft) error {
-			handle.recordWriter(int(in.Pid))
-			return write(d, int64(in.Offset))
-		})
+		event := func() save.Action { return handle.Write(int(in.Pid)) }
+		err = h.publisher.modifyFile(handle, in.Unique, int64(in.Offset)+int64(len(data)), event,
+			func(d *draft) error { return write(d, int64(in.Offset)) })
 	}
 	return update, err
 }
@@ -169,7 +156,7 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 		newSize = 0
 	}
-	return h.convertError(h.publisher.modifyFile(handle, in.Unique, newSize, func(d *draft) (err error) {
+	return h.convertError(h.publisher.modifyFile(handle, in.Unique, newSize, handle.Edit, func(d *draft) (err error) {
 		oldSize := d.size
 		if newSize > oldSize {
 			err = d.truncate(end)
@@ -192,7 +179,7 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	}
 	length := min(in.Len, uint64(source.info.Size-offset), maxCopyLength)
 	isPrefix := in.OffOut == in.OffIn && (offset == target.info.Size || offset == 0 && int64(length) >= target.info.Size)
-	if !isPrefix || handle.opener.isSynchronous || source.draft != nil || source.failure != nil ||
+	if !isPrefix || handle.GetOpener().IsSynchronous || source.draft != nil || source.save.GetFailure() != nil ||
 		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.reader.Info().Version) {
 		return 0, fuse.ENOTSUP
 	}
@@ -202,8 +189,7 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 			return 0, fuse.ENOTSUP
 		}
 	}
-	return uint32(length), h.convertError(h.publisher.modifyDraft(handle, func(d *draft) error {
-		handle.recordWriter(int(in.Pid))
+	return uint32(length), h.convertError(h.publisher.runChange(target, handle.Write(int(in.Pid)), func(d *draft) error {
 		return d.clonePrefix(source.reader, offset+int64(length))
 	}))
 }
@@ -241,8 +227,8 @@ func (h *fileHandler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.Lseek
 
 // listExtents reports a draft as all data, which lseek(2) permits. It requires the mutex.
 func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
-	if n.draft != nil || n.failure != nil {
-		return []cowstore.Range{{Length: n.info.Size}}, n.failure
+	if n.draft != nil || n.save.GetFailure() != nil {
+		return []cowstore.Range{{Length: n.info.Size}}, n.save.GetFailure()
 	}
 	if n.extents == nil {
 		n.extents, err = n.reader.ListExtents()
@@ -253,7 +239,7 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 func (p *publisher) truncateFile(handle *fileHandle, requestID uint64, size int64) error {
 	p.publishBeforeTruncation(handle.inode)
 	current := p.findTruncatedVersion(handle.inode, size)
-	err := p.modifyFile(handle, requestID, size, func(d *draft) error {
+	err := p.modifyFile(handle, requestID, size, handle.Edit, func(d *draft) error {
 		previousTime := d.changes.truncatedAt
 		err := d.truncate(size)
 		if !d.changes.truncatedAt.Equal(previousTime) {
@@ -285,8 +271,8 @@ func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Versi
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
 func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags uint32) error {
 	p.publishBeforeTruncation(handle.inode)
-	err := p.modifyFile(handle, requestID, 0, func(d *draft) error {
-		d.inode.usesWriteAheadLog.Store(false)
+	err := p.modifyFile(handle, requestID, 0, handle.Edit, func(d *draft) error {
+		d.inode.save.LeaveDatabase()
 		if p.locks.hasWholeLock(d.inode) {
 			// The holder's release may commit the truncation before the opener has requested the lock.
 			d.changes.isTruncationDeferred = true
@@ -299,12 +285,14 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags u
 	}
 	// The truncation preceded any answer by the watchdog, and the release after a failure would commit it too.
 	const noRequestID = 0
-	return p.syncFile(handle, noRequestID, handle.opener.processID)
+	return p.syncFile(handle, noRequestID, handle.GetOpener().ProcessID)
 }
 
-// modifyFile is modifyDraft for an edit that extends a smaller file to size. In a database, a quota refuses only that
+// modifyFile runs the event of an edit that extends a smaller file to size. In a database, a quota refuses only that
 // edit: its program handles the error, and relies on its earlier writes. requestID is the request's Unique.
-func (p *publisher) modifyFile(handle *fileHandle, requestID uint64, size int64, modify func(*draft) error) error {
+func (p *publisher) modifyFile(
+	handle *fileHandle, requestID uint64, size int64, event func() save.Action, modify func(*draft) error,
+) error {
 	n := handle.inode
 	if err := p.checkDatabaseLog(p.inodes.getLocation(n)); err != nil {
 		return err
@@ -317,82 +305,18 @@ func (p *publisher) modifyFile(handle *fileHandle, requestID uint64, size int64,
 	if err := p.checkQuota(n, size); err != nil && p.canRollBack(handle) {
 		return err
 	}
-	return p.modifyDraft(handle, modify)
+	return p.runChange(n, event(), modify)
 }
 
-// modifyDraft is changeDraft for an edit through the handle. It requires the mutex of the handle's inode.
-func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) error {
-	if err := handle.getFailure(); err != nil {
+// acceptChange performs save.AcceptChange.
+func (p *publisher) acceptChange(n *kernelInode) error {
+	if err := p.checkQuota(n, n.draft.size); err != nil {
 		return err
 	}
-	return p.changeDraft(handle.inode, func(d *draft) error {
-		if d.size == 0 {
-			// An empty draft has no data of a killed process.
-			d.inode.clearInterruption()
-		}
-		handle.updateAbandonment()
-		if !handle.isDirty || !d.changes.hasEdits {
-			p.detectWriteAheadLog(handle)
-		}
-		handle.isDirty, handle.isClosed, d.changes.hasEdits = true, false, true
-		if handle.isOutdated {
-			p.divertInode(d.inode, conflictLabel, errOutdatedWriter)
-		}
-		handle.joinDiversion()
-		err := modify(d)
-		if d.size == 0 {
-			handle.hasEmptied, d.changes.editors, d.changes.hasWriteback = true, nil, false
-		} else if !slices.Contains(d.changes.editors, handle) {
-			d.changes.editors = append(d.changes.editors, handle)
-		}
-		return err
-	})
-}
-
-// changeDraft is applyChange, unless a lock has lapsed.
-func (p *publisher) changeDraft(n *kernelInode, modify func(*draft) error) error {
-	if _, err := p.locks.listRequiredLocks(n); err != nil {
-		if n.draft != nil {
-			p.divertInode(n, conflictLabel, err)
-		}
-		return err
-	}
-	return p.applyChange(n, modify)
-}
-
-// applyChange runs modify on the draft of n, whose mutex it requires. A failure diverts or discards the draft, so that
-// a program which ignores the error cannot publish a file with a gap.
-func (p *publisher) applyChange(n *kernelInode, modify func(*draft) error) (err error) {
-	if n.draft == nil && n.failure == nil {
-		n.draft, err = p.newDraft(n)
-	}
-	if err = cmp.Or(n.failure, err); err == nil {
-		err = n.draft.resolveCommit()
-	}
-	if err == nil {
-		err = modify(n.draft)
-	}
-	if err == nil {
-		err = p.checkQuota(n, n.draft.size)
-	}
-	switch {
-	case errors.Is(err, syscall.EFBIG):
-		// The draft has refused the change as a whole.
-	case isTransient(err) && n.failure == nil && n.usesWriteAheadLog.Load():
-		// The database handles the error, and relies on its earlier writes.
-		if n.draft != nil {
-			n.info.Size = n.draft.size
-		}
-	case n.draft != nil && isTransient(err):
-		p.divertInode(n, recoveryLabel, err)
-	case err != nil:
-		p.failInode(n, err)
-	default:
-		now := time.Now()
-		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, now, now
-		n.clearPrivilegeBits()
-	}
-	return err
+	now := time.Now()
+	n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, now, now
+	n.clearPrivilegeBits()
+	return nil
 }
 
 // clearPrivilegeBits does for a modified file what HANDLE_KILLPRIV_V2 leaves to the file system. Without group execute

@@ -28,7 +28,7 @@ func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
 	_, name := p.inodes.getLocation(n)
 	savedPath, err := d.spool.saveCopy(name)
 	logLocalCopy(p.logger.With("path", p.inodes.getPath(n), "cause", cause), savedPath, err)
-	if err == nil && p.isStopping() {
+	if err == nil && p.IsUnmounting() {
 		// The journal remains, so the next mount uploads the copy.
 		d.spool.closeFiles()
 	}

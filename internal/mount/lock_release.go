@@ -5,6 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 )
 
@@ -13,17 +16,13 @@ func (h *lockHandler) unlockRange(holder *lockHolder, bytes cowstore.Range, thre
 	inodes := h.listWrittenInodes(holder)
 	for _, n := range inodes {
 		n.mutex.Lock()
-		n.dismissKills(threadID)
+		n.save.DismissKills(threadID)
 		n.mutex.Unlock()
 	}
 	err := h.releaseRange(holder, bytes)
 	for _, n := range inodes {
 		n.mutex.Lock()
-		for _, handle := range holder.listFailedHandles(n) {
-			if err = cmp.Or(err, handle.diversion.cause); len(holder.listExclusiveRanges()) == 0 {
-				handle.diversion = nil
-			}
-		}
+		err = cmp.Or(err, n.save.TakeLockFailure(holder.describe(), len(holder.listExclusiveRanges()) > 0))
 		n.mutex.Unlock()
 	}
 	return err
@@ -32,7 +31,7 @@ func (h *lockHandler) unlockRange(holder *lockHolder, bytes cowstore.Range, thre
 // releaseRange commits what was written under holder's locks, and then releases bytes even if that failed. The writes
 // then go to a recovery name, because a later commit could revert those of the next holders.
 func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) error {
-	err := h.publishWrites(holder, bytes, h.publisher.finishDraft)
+	err := h.publishWrites(holder, bytes, false)
 	defer h.locks.beginRelease()()
 	return cmp.Or(err, holder.Release(h.ctx, bytes))
 }
@@ -82,22 +81,21 @@ func newLockRange(start, end int64) cowstore.Range {
 func (h *lockHandler) listWrittenInodes(holder *lockHolder) (inodes []*kernelInode) {
 	if held, lapse := holder.ListRanges(); len(holder.listExclusiveRanges()) > 0 {
 		for _, handle := range h.files.listHandles() {
-			if n := handle.inode; handle.isWriter && n.identity.Load() == holder.identity && !slices.Contains(inodes, n) {
+			if n := handle.inode; handle.IsWriter() && n.identity.Load() == holder.identity && !slices.Contains(inodes, n) {
 				inodes = append(inodes, n)
 			}
 		}
-	} else if (len(held) > 0 || lapse != nil) && holder.handle.isWriter {
+	} else if (len(held) > 0 || lapse != nil) && holder.handle.IsWriter() {
 		inodes = append(inodes, holder.handle.inode)
 	}
 	return inodes
 }
 
-// publishWrites calls publish for each inode with a draft that holder has had a part in, before it gives up bytes.
-func (h *lockHandler) publishWrites(
-	holder *lockHolder, bytes cowstore.Range, publish func(*kernelInode) error,
-) (err error) {
+// publishWrites publishes each draft that holder has had a part in, before it gives up bytes. keepsLock is that of
+// save.Unlock.
+func (h *lockHandler) publishWrites(holder *lockHolder, bytes cowstore.Range, keepsLock bool) (err error) {
 	for _, n := range h.listWrittenInodes(holder) {
-		err = cmp.Or(err, h.publishBeforeRelease(n, holder, bytes, publish))
+		err = cmp.Or(err, h.publishBeforeRelease(n, holder, bytes, keepsLock))
 	}
 	if err != nil {
 		return err
@@ -106,47 +104,19 @@ func (h *lockHandler) publishWrites(
 }
 
 func (h *lockHandler) publishBeforeRelease(
-	n *kernelInode, holder *lockHolder, bytes cowstore.Range, publish func(*kernelInode) error,
+	n *kernelInode, holder *lockHolder, bytes cowstore.Range, keepsLock bool,
 ) error {
 	isExclusive := len(holder.listExclusiveRanges()) > 0
 	if isExclusive {
 		h.writeBackMappings(n)
 	}
 	hasMapper := h.hasSurvivingMapper(n, holder)
-	defer n.lockBetweenAppends()()
-	locked := holder.handle
-	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
-	if hasWritten || isExclusive && n.draft != nil && !n.info.ChangedTime.Before(holder.createdAt) {
-		for _, handle := range n.listDirtyHandles() {
-			handle.detectKills(0)
-		}
-		switch d := n.draft; {
-		case !n.isInterrupted() && locked.isWriter && locked.inode != n && d.size == 0 && !holder.mayHaveWritten(n):
-			// A waiter has emptied another version. Its own lock orders that truncation, as on another mount.
-		case !n.isInterrupted():
-			// An exclusive range may guard any process's writes. Otherwise those may be half of a transaction.
-			if holder.overlapsExclusiveRange(bytes) || holder.mayHaveWritten(n) {
-				return publish(n)
-			}
-		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
-			h.publisher.revertInterruptedDraft(n)
-		case d.mayBeObserved && !holder.mayBeKilled():
-			n.clearInterruption()
-			return publish(n)
-		default:
-			d.isInterrupted, d.mayBeObserved = true, true
-			return errWriterKilled
-		}
-	}
-	if failed := holder.listFailedHandles(n); len(failed) > 0 {
-		return failed[0].diversion.cause
-	}
-	// Another holder's call may have failed the draft that had this one's writes.
-	isOwnWriter := func(handle *fileHandle) bool { return handle.isWriter && holder.ownsHandle(handle) }
-	if n.diversion == nil && n.failedAt.After(holder.createdAt) && slices.ContainsFunc(n.handles, isOwnWriter) {
-		return n.failure
-	}
-	return nil
+	defer h.lockBetweenAppends(n)()
+	return h.publisher.runEvent(n, n.save.Unlock(save.Unlock{
+		Holder: holder.describe(), KeepsLock: keepsLock, ReleasesExclusiveRange: holder.overlapsExclusiveRange(bytes),
+		HasChangedUnderLock: isExclusive && !n.info.ChangedTime.Before(holder.createdAt),
+		MayBeObserved:       func() bool { return h.mayBeObserved(n, holder, hasMapper && n.save.HasWriteback()) },
+	}))
 }
 
 // mayBeObserved reports whether holder was killed beside others on this mount, whom no exclusive lock has kept from
@@ -168,7 +138,7 @@ func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder, isShared
 	isUnlocked := func(written cowstore.Range) bool {
 		return !coversInterval(exclusive, [2]int64{written.Offset, written.Offset + written.Length})
 	}
-	return hasOtherHolder && holder.mayBeKilled() && slices.ContainsFunc(n.draft.changes.ranges, isUnlocked)
+	return hasOtherHolder && h.mayBeKilled(holder) && slices.ContainsFunc(n.draft.changes.ranges, isUnlocked)
 }
 
 // hasSurvivingMapper reports whether holder was killed beside another holder that may have a writable mapping of n. The
@@ -176,36 +146,12 @@ func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder, isShared
 func (h *lockHandler) hasSurvivingMapper(n *kernelInode, holder *lockHolder) bool {
 	others := slices.DeleteFunc(h.locks.listHolders(n),
 		func(other *lockHolder) bool { return other.processID == holder.processID || other.processID == 0 })
-	return len(others) > 0 && holder.mayBeKilled() && slices.ContainsFunc(others, func(other *lockHolder) bool {
-		isMapped, err := hasWritableMapping(int(other.processID), fileIdentity{h.device, n.inodeNumber})
-		return isMapped || err != nil && !isReaped(int(other.processID))
+	return len(others) > 0 && h.mayBeKilled(holder) && slices.ContainsFunc(others, func(other *lockHolder) bool {
+		isMapped, err := h.processes.HasWritableMapping(int(other.processID), h.getFileID(n))
+		return isMapped || err != nil && !h.processes.IsReaped(int(other.processID))
 	})
 }
 
-func (h *lockHolder) mayBeKilled() bool {
-	return isReaped(int(h.processID)) || inspectProcess(int(h.processID)).isKilled
-}
-
-// revertInterruptedDraft moves n's draft to a recovery name, so that the other holders of locks neither read nor commit
-// a part of a killed one's transaction. It requires n's mutex.
-func (p *publisher) revertInterruptedDraft(n *kernelInode) {
-	n.draft.isInterrupted = true
-	for _, handle := range n.handles {
-		if len(handle.kills) > 0 && !handle.hasSurvivingWriter() {
-			// The processes that share the handle lose nothing.
-			handle.isDirty = false
-		}
-	}
-	// The handles keep the errors, and the next lock tries again.
-	if _ = p.finishDraft(n); n.diversion != nil && n.draft == nil {
-		_ = p.resumeInode(p.ctx, n, n.diversion.filePath)
-	}
-}
-
-// listFailedHandles returns the holder's handles of n whose writes were diverted since its first request. It requires
-// n's mutex.
-func (h *lockHolder) listFailedHandles(n *kernelInode) []*fileHandle {
-	return slices.DeleteFunc(slices.Clone(n.handles), func(handle *fileHandle) bool {
-		return handle.diversion == nil || handle.diversion.createdAt.Before(h.createdAt) || !h.ownsHandle(handle)
-	})
+func (v *volume) mayBeKilled(holder *lockHolder) bool {
+	return process.MayBeKilled(v.processes, int(holder.processID))
 }

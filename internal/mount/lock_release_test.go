@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -20,9 +21,7 @@ func newLockRequest(handleID uint64, lockType uint32) *fuse.LkIn {
 
 // writeUnderLock locks the file of runWithWriter, and writes "2" at its end with the open flags.
 func writeUnderLock(t *testing.T, fs *fileSystem, handleID uint64, flags uint32) {
-	handle := fs.files.getHandle(handleID)
-	// The timer would wait for a mutex, which stops the virtual clock.
-	handle.opener.isAppending, handle.inode.isAppendCommitScheduled = flags&syscall.O_APPEND != 0, true
+	fs.files.getHandle(handleID).SetOpener(process.Opener{IsAppending: flags&syscall.O_APPEND != 0})
 	require.Equal(t, fuse.OK, fs.SetLk(nil, newLockRequest(handleID, syscall.F_WRLCK)))
 	header := fuse.InHeader{Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
 	_, status := fs.Write(nil, &fuse.WriteIn{InHeader: header, Fh: handleID, Offset: 1, Flags: flags}, []byte("2"))

@@ -7,6 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 )
 
@@ -59,23 +61,15 @@ func (h *lockHolder) hasWholeLock() bool {
 	return len(h.listExclusiveRanges()) > 0 && !h.hasPartialLock()
 }
 
-// ownsHandle reports whether the holder has locked through handle, or its process has opened handle or written through
-// it. It requires the mutex of the handle's inode.
-func (h *lockHolder) ownsHandle(handle *fileHandle) bool {
-	return h.handle == handle || handle.opener.processID == int(h.processID) ||
-		slices.Contains(handle.listWriters(), int(h.processID))
+func (h *lockHolder) describe() save.LockHolder {
+	return save.LockHolder{Handle: h.handle.Handle, CreatedAt: h.createdAt, ProcessID: int(h.processID)}
 }
 
-// mayHaveWritten reports whether n's draft may have a write of the holder. It requires n's mutex.
-func (h *lockHolder) mayHaveWritten(n *kernelInode) bool {
-	isOwnWriter := func(handle *fileHandle) bool {
-		return (handle.isDirty || handle.opener.isAppending) && h.ownsHandle(handle)
+func describeHolders(holders []*lockHolder) (described []save.LockHolder) {
+	for _, holder := range holders {
+		described = append(described, holder.describe())
 	}
-	return slices.ContainsFunc(n.handles, isOwnWriter) || slices.ContainsFunc(n.draft.changes.editors, h.ownsHandle)
-}
-
-func (h *fileHandle) isOwnedByAny(holders []*lockHolder) bool {
-	return slices.ContainsFunc(holders, func(holder *lockHolder) bool { return holder.ownsHandle(h) })
+	return described
 }
 
 // lockTable indexes the holders by their file's identity, which all kernel inodes of the file share. The zero value is
@@ -135,7 +129,7 @@ func (t *lockTable) listRequiredLocks(n *kernelInode) (locks []*cowstore.Lock, e
 		if isExclusive {
 			locks = append(locks, holder.Lock)
 		}
-		if _, lapse := holder.ListRanges(); isExclusive || holder.handle.isWriter {
+		if _, lapse := holder.ListRanges(); isExclusive || holder.handle.IsWriter() {
 			err = cmp.Or(err, lapse)
 		}
 	}
@@ -174,13 +168,8 @@ func (t *lockTable) listPartialHolders(processID int) (partial []*lockHolder) {
 
 // guardsEdits reports whether each edit in n's draft belongs to a holder that matches. It requires n's mutex.
 func (t *lockTable) guardsEdits(n *kernelInode, matches func(*lockHolder) bool) bool {
-	if n.draft == nil {
-		return true
-	}
 	holders := slices.DeleteFunc(t.listHolders(n), func(holder *lockHolder) bool { return !matches(holder) })
-	isGuardedMapper := func(h *fileHandle) bool { return h.hasWrittenBack && h.isOwnedByAny(holders) }
-	return (!n.draft.changes.hasWriteback || slices.ContainsFunc(n.handles, isGuardedMapper)) &&
-		!slices.ContainsFunc(n.draft.changes.editors, func(h *fileHandle) bool { return !h.isOwnedByAny(holders) })
+	return n.save.HasOnlyEditsOf(describeHolders(holders))
 }
 
 // beginRelease counts a release as in progress until the call of finish.

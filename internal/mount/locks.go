@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -45,9 +45,10 @@ type lockHandler struct {
 	publisher *publisher
 }
 
-// GetLk implements fuse.RawFileSystem.
-func (h *lockHandler) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
-	return h.serveRequest(cancel, in, func(ctx context.Context, holder *lockHolder) error {
+// GetLk implements fuse.RawFileSystem. It ignores INTERRUPT: the kernel would not repeat the call after a harmless
+// signal, and programs expect no EINTR from it.
+func (h *lockHandler) GetLk(_ <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	return h.serveRequest(nil, in, func(ctx context.Context, holder *lockHolder) error {
 		conflict, isFound, err := holder.FindConflict(ctx, decodeLockMode(in.Lk), decodeLockRange(in.Lk))
 		if out.Lk.Typ = syscall.F_UNLCK; isFound {
 			out.Lk = h.encodeLock(conflict, holder.handle.inode)
@@ -86,9 +87,9 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 	handle, mode, bytes := h.files.getHandle(in.Fh), decodeLockMode(in.Lk), decodeLockRange(in.Lk)
 	if handle == nil {
 		// The watchdog has answered, and the process has closed the file.
-		return errRequestAbandoned
+		return save.ErrAbandoned
 	}
-	handle.usesLocks.Store(true)
+	handle.RecordLockRequest()
 	if bytes == (cowstore.Range{}) {
 		h.prepareWholeLock(ctx, handle.inode)
 	}
@@ -104,7 +105,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 		if h.watchdog.reserveReply(in.Unique) {
 			return nil
 		}
-		err = errRequestAbandoned
+		err = save.ErrAbandoned
 	}
 	return cmp.Or(err, h.restoreRanges(holder, previous, mode, bytes))
 }
@@ -127,7 +128,7 @@ func (h *lockHandler) acquireRange(
 		defer h.locks.beginRelease()()
 	}
 	if waits {
-		return holder.AcquireWhileHolding(ctx, mode, bytes, h.locks.listBlockedLocks(holder, int(in.Pid)))
+		return holder.AcquireWhileHolding(ctx, mode, bytes, h.locks.listBlockedLocks(holder, h.processes, int(in.Pid)))
 	}
 	return h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
 }
@@ -140,7 +141,7 @@ func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMo
 	case err != nil || len(held) == 0:
 		return err
 	case mode == cowstore.LockShared && isExclusive:
-		return h.publishWrites(holder, bytes, h.publisher.publishDraft)
+		return h.publishWrites(holder, bytes, true)
 	case mode == cowstore.LockExclusive && !isExclusive && holder.kind == cowstore.LockKindFlock:
 		return h.releaseRange(holder, cowstore.Range{})
 	}
@@ -154,10 +155,10 @@ func (h *lockHandler) refreshHandles(
 	for _, n := range h.inodes.listFileInodes(locked.inode.identity.Load()) {
 		if writer := n.findWriter(processID); writer != nil && n != locked.inode {
 			// After an error, that handle's writes are a conflict.
-			_ = h.publisher.refreshLockedHandle(holder, writer, newest)
+			_ = h.publisher.refreshLockedHandle(holder, n, writer, newest)
 		}
 	}
-	return h.publisher.refreshLockedHandle(holder, locked, newest)
+	return h.publisher.refreshLockedHandle(holder, locked.inode, locked.Handle, newest)
 }
 
 // tryLock is Lock.TryAcquire that waits for the locks of closed handles.
@@ -226,16 +227,14 @@ func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) 
 	case n.kind == kindVersion:
 		// A version is immutable, so its locks must not exclude those of the current file.
 		n.identity.Store(versionIdentityBase + uint64(n.info.Version))
-	case n.isUnlinked:
+	case n.save.IsUnlinked():
 		n.identity.Store(localIdentityBase + rand.Uint64N(identityRangeSize))
-	case n.draft != nil && n.draft.isInterrupted && n.draft.size > 0:
-		err = errWriterKilled
 	default:
-		err = h.publisher.publishDraft(n)
+		err = h.publisher.runEvent(n, n.save.PublishForLock())
 	}
 	file = cowstore.FileInfo{Inode: n.info.Inode, Identity: n.identity.Load()}
-	if n.diversion != nil {
-		file.Inode = n.diversion.file.Inode
+	if diversion := n.save.GetDiversion(); diversion != nil {
+		file.Inode = diversion.File.Inode
 	}
 	if file.Inode == 0 {
 		file.Inode = h.inodes.getEntryName(n).directory
@@ -270,7 +269,7 @@ func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) (status fu
 		if holder.isOwnedByHandle.Load() || holder.owner == in.LockOwner {
 			return holder.owner == in.LockOwner
 		}
-		if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", holder.processID, in.Pid)); err == nil {
+		if fs.processes.AreThreadsOfOneProcess(int(holder.processID), int(in.Pid)) {
 			holder.isOwnedByHandle.Store(true)
 		}
 		return false

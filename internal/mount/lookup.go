@@ -120,7 +120,7 @@ func (r *resolver) resolveChild(
 		if r.attachMovedWriters(entry, parent, name) {
 			continue
 		}
-		if child := newInode(getChildKind(parent, name), entry); r.inodes.insertChild(parent, name, nil, child) {
+		if child := r.newInode(getChildKind(parent, name), entry); r.inodes.insertChild(parent, name, nil, child) {
 			return child, nil
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"os"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 
@@ -88,8 +90,8 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	if err != nil {
 		return nil, err
 	}
-	root, err := identifyFile(options.Directory)
-	if fs.device = root.device; err == nil {
+	root, err := process.IdentifyFile(options.Directory)
+	if fs.device = root.Device; err == nil {
 		handlers.watchdog.device, err = findFUSEDescriptor()
 	}
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"os/exec"
 	"strings"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -132,8 +134,8 @@ func logHiddenEntries(logger *slog.Logger, reserved *os.File) {
 // another process may have mounted it.
 func detachOwnMount(directory string, device uint64) error {
 	isMounted := func() bool {
-		identity, _ := identifyFile(directory)
-		return identity.device == device
+		identity, _ := process.IdentifyFile(directory)
+		return identity.Device == device
 	}
 	if isMounted() {
 		if err := detachMount(directory); isMounted() {

@@ -43,7 +43,7 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	} else {
 		h.invalidateCache(handle.inode)
 	}
-	if !handle.isWriter {
+	if !handle.IsWriter() {
 		h.inspectForReading(handle.inode)
 	}
 	h.fillOpen(handle, out)
@@ -82,7 +82,7 @@ func (v *volume) canMapDirectHandles() bool {
 // requests that a commit could separate. It also orders no invalidation with the calls in progress: a write can
 // continue on a dropped page, and a read can apply a newer size to one.
 func (h *fileHandle) prefersDirectIO() bool {
-	return h.isWriter || h.sharesWrites || h.isReopened.Load()
+	return h.IsWriter() || h.SharesWrites() || h.isReopened.Load()
 }
 
 func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, error) {
@@ -98,13 +98,13 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		return nil, err
 	}
 	defer release()
-	created := newInode(kindEntry, cowstore.FileInfo{
+	created := h.newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
 	// The search of /proc overlaps the round trip.
 	var claim errgroup.Group
 	claim.Go(func() error { return h.claimName(created, parent, name, getNameLockMode(in.Flags&syscall.O_EXCL != 0)) })
-	opener, err := identifyOpener(int(in.Pid), in.Flags)
+	opener, err := h.processes.IdentifyOpener(int(in.Pid), in.Flags)
 	if err = cmp.Or(err, claim.Wait()); err == nil {
 		err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess)
 	}
@@ -125,10 +125,8 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		return nil, syscall.ESTALE
 	}
 	handle := h.attachHandle(created, true)
-	if handle.opener, handle.isDirty = opener, in.Flags&syscall.O_APPEND == 0; !handle.isDirty {
-		h.publisher.scheduleAppendCommit(created)
-	}
-	return handle, nil
+	handle.SetOpener(opener)
+	return handle, h.publisher.runEvent(created, handle.Create())
 }
 
 // openInode opens the inode of a request. If the open belongs on another inode, it reserves a handle there and returns
@@ -148,7 +146,7 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 	if h.inodes.getInode(header.NodeId).kind != kindEntry {
 		return nil, syscall.EROFS
 	}
-	opener, err := identifyOpener(int(header.Pid), flags)
+	opener, err := h.processes.IdentifyOpener(int(header.Pid), flags)
 	if err != nil {
 		return nil, err
 	}
@@ -165,7 +163,7 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 	}
 	handle.inode.mutex.Lock()
 	defer handle.inode.mutex.Unlock()
-	handle.opener = opener
+	handle.SetOpener(opener)
 	return handle, nil
 }
 
@@ -179,7 +177,7 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 	if pending := h.retries.takeRetry(header.Pid, nil); pending != nil && pending.isAbandoned {
 		h.cancelRetry(pending)
 	} else if pending != nil {
-		if handle := pending.handle; handle != nil && handle.inode == requested && handle.isWriter == isWriter {
+		if handle := pending.handle; handle != nil && handle.inode == requested && handle.IsWriter() == isWriter {
 			return handle, nil
 		}
 		if pending.staleInode == requested {
@@ -241,9 +239,9 @@ func (h *openHandler) joinInode(n *kernelInode, reader **cowstore.Reader, isWrit
 	defer n.mutex.Unlock()
 	parent, name := h.inodes.getLocation(n)
 	// A database's reader advances its inode with each lock, so a later reader needs its own.
-	needsSuccessor := (isWriter || n.usesPOSIXLocks) && n.hasOnlyReaders()
+	needsSuccessor := (isWriter || n.usesPOSIXLocks) && n.save.HasOnlyReaders()
 	// The name stays with the appenders, whose writes could otherwise change their order.
-	isSeparate := !isWriter && n.hasOutdatedReader() && (n.draft == nil || n.hasOnlyAppends())
+	isSeparate := !isWriter && n.save.HasOutdatedReader() && (n.draft == nil || n.save.HasOnlyAppends())
 	switch {
 	case h.inodes.getChild(parent, name) != n:
 		return nil
@@ -252,7 +250,7 @@ func (h *openHandler) joinInode(n *kernelInode, reader **cowstore.Reader, isWrit
 	case *reader == nil || (*reader).Info().Version != n.info.Version:
 		return nil
 	case needsSuccessor || isSeparate:
-		successor := newInode(kindEntry, n.info)
+		successor := h.newInode(kindEntry, n.info)
 		if isSeparate {
 			successor.info = (*reader).Info()
 		}

@@ -20,6 +20,8 @@ func openTestWriter(t *testing.T, client *clienttest.Client) (*fileSystem, *file
 	root, err := client.Stat(t.Context(), "/")
 	require.NoError(t, err)
 	fs := newFileSystem(t.Context(), client.Client, root, Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	// The timer would wait for a mutex, which stops the virtual clock.
+	fs.publisher.appendCommitDelay = 1000 * time.Hour
 	n, err := fs.openHandler.resolver.lookUpChild(fs.inodes.getInode(fuse.FUSE_ROOT_ID), "file")
 	require.NoError(t, err)
 	handle, err := fs.openCurrentInode(n, true)
@@ -43,8 +45,6 @@ func TestWriteAfterAnUnknownOutcomeRepeatsNoCommit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 				header := fuse.InHeader{Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
-				// The timer would wait for a mutex, which stops the virtual clock.
-				fs.files.getHandle(handleID).inode.isAppendCommitScheduled = true
 				writeAndSync := func(offset uint64, data string) fuse.Status {
 					_, status := fs.Write(nil, &fuse.WriteIn{InHeader: header, Fh: handleID, Offset: offset, Flags: flags},
 						[]byte(data))

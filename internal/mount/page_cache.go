@@ -90,16 +90,11 @@ func (v *volume) extendCachedSize(n *kernelInode) {
 	v.server.InodeNotify(n.id, offset, 1)
 }
 
-// mayBeMapped reports whether n can have a writable shared mapping. It requires the mutex, at least for reading.
-func (n *kernelInode) mayBeMapped() bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.opener.canMap })
-}
-
 // writeBackMappings adds the dirty pages of n's mappings to its draft: the kernel writes a page back before it drops
 // it. It has the requirements of invalidateCache.
 func (v *volume) writeBackMappings(n *kernelInode) {
 	n.mutex.RLock()
-	mayBeMapped := n.mayBeMapped()
+	mayBeMapped := n.save.MayBeMapped()
 	n.mutex.RUnlock()
 	if mayBeMapped {
 		v.dropPages(n)

@@ -3,10 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"os"
 	"path"
-	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -107,7 +104,8 @@ func (f *parentFilter) checkPath(ctx context.Context, header *fuse.InHeader) fus
 	blocked := r.getBlockedRelocation(header)
 	isOutdated := isRelocated || blocked != nil && blocked.directoryID == n.id
 	departures := r.listDepartures(header.Pid, n.id)
-	if !isOutdated && len(departures) == 0 || r.hasDescriptor(header.Pid, n) {
+	if !isOutdated && len(departures) == 0 ||
+		slices.Contains(r.processes.ListOpenFiles(int(header.Pid), 0), r.getFileID(n)) {
 		return fuse.OK
 	}
 	return r.requestRetry(header.Pid, departures)
@@ -141,42 +139,21 @@ func (r *relocator) listThreadOrigins(threadID uint32, directory *kernelInode) [
 	if !directory.hasSubdirectories.Load() {
 		return nil
 	}
-	origins, mayHaveInherited := []*kernelInode{r.findDirectory(getProcPath(int(threadID), "cwd"))}, false
+	origins, mayHaveInherited := []*kernelInode{r.findDirectory(r.processes.GetWorkingDirectory(int(threadID)))}, false
 	for _, handle := range r.directories.listHandles() {
 		if len(r.inodes.filterDescendants([]*kernelInode{handle.inode}, directory)) == 0 {
 			continue
 		}
-		if _, err := os.Stat(getProcPath(int(threadID), fmt.Sprint("task/", handle.openerID))); err == nil {
+		if r.processes.AreThreadsOfOneProcess(int(threadID), int(handle.openerID)) {
 			origins = append(origins, handle.inode)
 		} else {
 			mayHaveInherited = true
 		}
 	}
 	if mayHaveInherited {
-		origins = append(origins, r.listOpenDirectories(threadID, maxSearchedDescriptorCount)...)
+		for _, file := range r.processes.ListOpenFiles(int(threadID), maxSearchedDescriptorCount) {
+			origins = append(origins, r.findDirectory(file))
+		}
 	}
 	return r.inodes.filterDescendants(origins, directory)
-}
-
-// listOpenDirectories examines the thread's first descriptorCount descriptors.
-func (r *relocator) listOpenDirectories(threadID uint32, descriptorCount int) (directories []*kernelInode) {
-	table, err := os.Open(getProcPath(int(threadID), "fd"))
-	if err != nil {
-		return nil
-	}
-	defer table.Close()
-	descriptors, _ := table.Readdirnames(descriptorCount)
-	for _, descriptor := range descriptors {
-		directories = append(directories, r.findDirectory(path.Join(table.Name(), descriptor)))
-	}
-	return directories
-}
-
-// hasDescriptor reports whether the thread has n open.
-func (r *relocator) hasDescriptor(threadID uint32, n *kernelInode) bool {
-	links, _ := filepath.Glob(getProcPath(int(threadID), "fd/*"))
-	return slices.ContainsFunc(links, func(link string) bool {
-		file, err := identifyFile(link)
-		return err == nil && file == fileIdentity{r.device, n.inodeNumber}
-	})
 }

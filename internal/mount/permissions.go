@@ -28,7 +28,7 @@ type permissionFilter struct{ *fileSystem }
 // checkPermission returns EACCES unless the request's thread has the access in mask to an inode.
 func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64, mask uint32) error {
 	n := f.inodes.getInode(inodeID)
-	if n.needsCurrentMode(mask) && !canOverrideMode(header.Pid) {
+	if n.needsCurrentMode(mask) && !f.processes.CanOverrideMode(int(header.Pid)) {
 		ctx, cancel := f.newAccessContext(inodeID, mask)
 		defer cancel()
 		// The handler reports any other error.
@@ -38,7 +38,7 @@ func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64,
 	}
 	mode := uint32(n.getInfo().Mode.Perm())
 	isOverridable := mask&unix.X_OK == 0 || n.isDirectory() || mode&0o111 != 0
-	if mask&^(mode>>6) == 0 || isOverridable && canOverrideMode(header.Pid) {
+	if mask&^(mode>>6) == 0 || isOverridable && f.processes.CanOverrideMode(int(header.Pid)) {
 		return nil
 	}
 	return syscall.EACCES
@@ -61,12 +61,6 @@ func (n *kernelInode) needsCurrentMode(mask uint32) bool {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return mask != unix.X_OK || n.info.Mode&unix.S_IXUSR == 0 || time.Since(n.refreshedAt) > searchPermissionTimeout
-}
-
-func canOverrideMode(threadID uint32) bool {
-	var capabilities [2]unix.CapUserData
-	thread := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(threadID)}
-	return unix.Capget(&thread, &capabilities[0]) == nil && capabilities[0].Effective&(1<<unix.CAP_DAC_OVERRIDE) != 0
 }
 
 // serveIfPermitted runs handle if the thread has the access in mask to the request's inode.

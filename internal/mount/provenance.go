@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 )
 
@@ -101,8 +103,7 @@ func (v *volume) recordRename(n *kernelInode) {
 // recordFailedSave notes that n's draft will not be committed. A killed writer's exit status tells that already, and
 // after a conflict n's version is not current. It requires n's mutex.
 func (v *volume) recordFailedSave(n *kernelInode, cause error) {
-	if n.draft == nil || n.diversion != nil || errors.Is(cause, errWriterKilled) ||
-		errors.Is(cause, cowstore.ErrConflict) {
+	if errors.Is(cause, save.ErrWriterKilled) || errors.Is(cause, cowstore.ErrConflict) {
 		return
 	}
 	n.provenance.failedSave = &failedSave{cause: cause, failedAt: time.Now(), version: n.info.Version}

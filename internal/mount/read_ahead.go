@@ -45,8 +45,7 @@ type segment struct {
 // canReadAhead reports whether n's pages change only with cacheGeneration: a new writer gets another inode while n has
 // readers. It requires the mutex, at least for reading.
 func (n *kernelInode) canReadAhead() bool {
-	return n.draft == nil && n.redirection.Load() == nil && !n.hasOutdatedReader() &&
-		!slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter })
+	return n.redirection.Load() == nil && n.save.IsImmutable()
 }
 
 // readSequentially is ReadAt on the version of the handle's inode, whose mutex it requires for reading.

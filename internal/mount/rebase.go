@@ -53,7 +53,7 @@ func (v *volume) prepareWholeLock(ctx context.Context, n *kernelInode) {
 // A failure changes nothing. It requires n's mutex.
 func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err error) {
 	oldInfo, oldReader, oldDraft := n.info, n.reader, n.draft
-	if oldDraft != nil && !n.hasOnlyAppends() && newest.Info().Version < oldInfo.Version {
+	if oldDraft != nil && !n.save.HasOnlyAppends() && newest.Info().Version < oldInfo.Version {
 		return errors.Join(errBaseVersionLost, newest.Close())
 	}
 	update := &cacheUpdate{oldSize: oldInfo.Size, oldReader: oldReader, newReader: newest}
@@ -64,6 +64,7 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 			return errors.Join(err, newest.Close())
 		}
 		oldDraft.close()
+		n.save.RecordRebase(nil)
 		if start := oldDraft.changes.baseSize; len(oldDraft.changes.appends) > 0 && newest.Size() != start {
 			update.written = cowstore.Range{Offset: start, Length: oldInfo.Size - start}
 		}
@@ -92,12 +93,9 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 		return nil, err
 	}
 	d.attributeChanges = old.attributeChanges
-	d.isInterrupted, d.mayBeObserved = old.isInterrupted, old.mayBeObserved
-	d.changes.hasEdits, d.changes.editors = old.changes.hasEdits, old.changes.editors
-	d.changes.hasWriteback = old.changes.hasWriteback
 	if old.changes.isTruncated() {
 		if err = d.replayTruncation(old.changes, oldBase); errors.Is(err, errWrittenAfterTruncation) {
-			old.conflict = err
+			n.save.RecordRebase(err)
 		}
 		d.changes.truncation, d.changes.ranges, d.changes.periods = old.changes.truncation, nil, nil
 		if d.size > old.changes.keptSize {
@@ -131,7 +129,7 @@ func (d *draft) replayWrites(old *draft, oldBase *cowstore.Reader) error {
 		}
 	}
 	var edits io.ReaderAt = old
-	if c := old.changes; c.hasWriteback && oldBase != nil && !c.isTruncated() && !c.followsResolvedCommit {
+	if c := old.changes; d.inode.save.HasWriteback() && oldBase != nil && !c.isTruncated() && !c.followsResolvedCommit {
 		edits = mergedContent{base: oldBase, edited: old, newest: d}
 	}
 	for _, written := range clipRanges(old.changes.ranges, 0, oldEnd) {
@@ -161,7 +159,7 @@ type draftExtension struct{ draft *draft }
 func (e draftExtension) ReadAt(p []byte, offset int64) (int, error) {
 	d := e.draft
 	count, err := d.ReadAt(p, offset)
-	if errors.Is(err, cowstore.ErrLeaseExpired) && !d.changes.hasEdits && d.spool.data != nil {
+	if errors.Is(err, cowstore.ErrLeaseExpired) && !d.inode.save.HasEdits() && d.spool.data != nil {
 		return d.spool.data.ReadAt(p, offset)
 	}
 	return count, err
@@ -272,10 +270,10 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 // commitUnderLocks commits n's draft at filePath, provided that this mount still holds its locks on the file. If they
 // have lapsed, or the file has been removed, the error is a conflict. It requires n's mutex.
 func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *cowstore.Reader, err error) {
-	if n.draft.requiredLocks = nil; n.diversion != nil {
+	if n.draft.requiredLocks = nil; n.save.GetDiversion() != nil {
 		return n.draft.commit(filePath)
 	}
-	if n.hasOnlyAppends() {
+	if n.save.HasOnlyAppends() {
 		defer p.markOutdatedHandles(n, n.reader)
 	}
 	for attemptIndex := 0; ; attemptIndex++ {
@@ -296,7 +294,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 			err = p.rebaseAppends(n, filePath, attemptIndex, err)
 		case !errors.Is(err, cowstore.ErrConflict):
 			return reader, err
-		case n.hasOnlyAppends():
+		case n.save.HasOnlyAppends():
 			err = p.rebaseAppends(n, filePath, attemptIndex, err)
 		default:
 			err = p.rebaseAfterConflict(p.fileCtx, n, filePath, err)

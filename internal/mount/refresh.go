@@ -5,8 +5,9 @@ import (
 	"errors"
 	"io"
 	"path"
-	"slices"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -23,30 +24,32 @@ var (
 		"the descriptor shares an old version with the uncommitted writes of a process without a lock: open the file again")
 )
 
-// refreshLockedHandle brings the inode of a handle up to newest, the file's current version, after a grant to locker.
-func (p *publisher) refreshLockedHandle(locker *lockHolder, handle *fileHandle, newest cowstore.FileInfo) (err error) {
-	n := handle.inode
+// refreshLockedHandle brings n, the inode of handle, up to newest, the file's current version, after a grant to locker.
+func (p *publisher) refreshLockedHandle(
+	locker *lockHolder, n *kernelInode, handle *save.Handle, newest cowstore.FileInfo,
+) (err error) {
 	if n.getInfo().Version != newest.Version {
 		p.writeBackMappings(n)
 	}
 	closeBackoff.Retry(p.ctx, sched.System, unlockedReaderTimeout, func() bool {
-		err = p.refreshLockedInode(locker, handle, newest)
+		err = p.refreshLockedInode(locker, n, handle, newest)
 		return !errors.Is(err, errUnlockedReader)
 	})
 	p.invalidateCache(n)
 	return err
 }
 
-func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, newest cowstore.FileInfo) error {
-	n := handle.inode
-	takesName := handle.isWriter && !p.hasDraftOnOtherInode(n)
+func (p *publisher) refreshLockedInode(
+	locker *lockHolder, n *kernelInode, handle *save.Handle, newest cowstore.FileInfo,
+) error {
+	takesName := handle.IsWriter() && !p.hasDraftOnOtherInode(n)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if held, _ := locker.ListRanges(); !isPartial(held) {
 		n.deferTruncation()
 	}
 	newestPath := cowstore.JoinInodePath(newest.Inode, "")
-	if n.kind == kindEntry && newest.Version == 0 && !n.isUnlinked {
+	if n.kind == kindEntry && newest.Version == 0 && !n.save.IsUnlinked() {
 		// The request may have had another holder's outdated inode number.
 		newestPath = p.inodes.getFilePath(n)
 		entry, err := p.client.Stat(p.ctx, newestPath)
@@ -56,20 +59,11 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 			return err
 		}
 	}
-	if n.draft != nil && n.draft.isInterrupted && !n.draft.mayBeObserved && n.diversion == nil {
-		p.revertInterruptedDraft(n)
-	}
-	if d := n.diversion; d != nil && (handle.diversion == nil || slices.Contains(d.truncators, handle)) {
-		if err := p.resumeInode(p.ctx, n, newestPath); err != nil {
-			return err
-		}
+	if err := p.runEvent(n, handle.Lock(newestPath)); err != nil {
+		return err
 	}
 	switch {
-	case n.failure != nil:
-		return n.failure
-	case handle.diversion != nil:
-		return handle.diversion.cause
-	case newest.Version == 0 || n.isUnlinked:
+	case newest.Version == 0 || n.save.IsUnlinked():
 		// Programs check st_nlink to learn whether the previous holder has removed a lock file.
 		n.isRemoved = n.kind == kindEntry
 		n.cacheGeneration.Add(1)
@@ -80,9 +74,7 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 			return err
 		}
 	}
-	for _, other := range n.handles {
-		other.isOutdated = other.isOutdated && other != handle && !locker.ownsHandle(other)
-	}
+	handle.RecordRefresh(locker.describe())
 	if takesName {
 		// Another open on this mount then shares the uncommitted writes.
 		p.inodes.reattachInode(n, path.Base(newest.Path))
@@ -91,20 +83,10 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 }
 
 // findWriter returns a handle that the process has opened for writing, or nil.
-func (n *kernelInode) findWriter(processID int) *fileHandle {
+func (n *kernelInode) findWriter(processID int) *save.Handle {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	for _, handle := range n.handles {
-		if handle.isWriter && handle.opener.processID == processID {
-			return handle
-		}
-	}
-	return nil
-}
-
-// keepsVersion reports whether the handle is entitled to an unchanging version. It requires the inode's mutex.
-func (h *fileHandle) keepsVersion() bool {
-	return !h.isWriter && !h.usesLocks.Load() && !h.sharesWrites
+	return n.save.FindWriter(processID)
 }
 
 // advanceInode moves n to the current version at filePath, with the uncommitted writes of locker, which may be nil. It
@@ -117,9 +99,9 @@ func (p *publisher) advanceInode(n *kernelInode, filePath string, locker *lockHo
 	switch {
 	case err != nil:
 		return err
-	case len(n.handles) > 0 && n.matchesEntry(newest.Info()):
+	case n.save.HasHandles() && n.matchesEntry(newest.Info()):
 		return newest.Close()
-	case slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion):
+	case n.save.KeepsVersion():
 		// One page cache cannot hold two versions.
 		return errors.Join(errUnlockedReader, newest.Close())
 	case !p.locks.guardsEdits(n, func(h *lockHolder) bool { return h == locker || h.hasPartialLock() }):

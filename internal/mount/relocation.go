@@ -4,14 +4,14 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
-	"os"
 	"os/exec"
 	"path"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -73,19 +73,16 @@ func (r *relocator) listOrigins() []*kernelInode {
 	for _, handle := range r.directories.listHandles() {
 		origins[handle.inode] = true
 	}
-	processes, _ := os.ReadDir(getProcRoot())
-	for _, process := range processes {
-		if processID, err := strconv.Atoi(process.Name()); err == nil {
-			origins[r.findDirectory(getProcPath(processID, "cwd"))] = true
-		}
+	for _, directory := range r.processes.ListWorkingDirectories() {
+		origins[r.findDirectory(directory)] = true
 	}
 	return r.inodes.filterDescendants(slices.Collect(maps.Keys(origins)), r.inodes.getRoot())
 }
 
-// findDirectory returns the directory of this mount to which a link in /proc refers, or nil.
-func (r *relocator) findDirectory(link string) *kernelInode {
-	if file, err := identifyFile(link); err == nil && file.device == r.device {
-		if known := r.inodes.listFileInodes(file.inodeNumber); len(known) > 0 && known[0].isDirectory() {
+// findDirectory returns the directory of this mount that is file, or nil.
+func (r *relocator) findDirectory(file process.FileID) *kernelInode {
+	if file.Device == r.device {
+		if known := r.inodes.listFileInodes(file.InodeNumber); len(known) > 0 && known[0].isDirectory() {
 			return known[len(known)-1]
 		}
 	}

@@ -91,7 +91,7 @@ func (h *renameHandler) checkNewFilePaths(source, target operand) error {
 	}
 	oldPrefix, newPath := h.inodes.getPath(source.inode)+"/", path.Join(h.inodes.getPath(target.parent), target.name)
 	for _, handle := range h.files.listHandles() {
-		if !handle.isWriter || handle.inode.identity.Load() != 0 {
+		if !handle.IsWriter() || handle.inode.identity.Load() != 0 {
 			continue
 		}
 		if relativePath, isBelow := strings.CutPrefix(h.inodes.getPath(handle.inode), oldPrefix); isBelow {
@@ -147,7 +147,7 @@ func (h *renameHandler) renameEntry(source, target operand, in *fuse.RenameIn) e
 		return errTemporaryReplaced
 	}
 	// The rename frees a locked name, whose next holder must see the result. Appends are complete at any time.
-	if source.getVersion() == 0 && !source.inode.hasExclusiveName() && !source.inode.hasOnlyAppends() &&
+	if source.getVersion() == 0 && !source.inode.hasExclusiveName() && !source.inode.save.HasOnlyAppends() &&
 		target.getInfo().Type != cowstore.TypeSymlink {
 		err = h.renameNewFile(source, target)
 	} else {
@@ -228,17 +228,14 @@ func (h *renameHandler) completeDraft(n *kernelInode, threadID int) {
 		h.writeBackMappings(n)
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		n.dismissKills(threadID)
-		n.usesWriteAheadLog.Store(false)
+		n.save.DismissKills(threadID)
+		n.save.LeaveDatabase()
 	}
 }
 
-// publishBeforeRename commits n's draft, because the rename would otherwise publish older content under the new name.
+// publishBeforeRename requires n's mutex.
 func (h *renameHandler) publishBeforeRename(n *kernelInode) error {
-	if n.isInterrupted() {
-		return errWriterKilled
-	}
-	if err := h.publisher.publishDraft(n); err != nil {
+	if err := h.publisher.runEvent(n, n.save.Rename()); err != nil {
 		return err
 	}
 	return n.provenance.checkComplete()

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/filename"
 )
@@ -45,7 +47,7 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 	if err := h.publishBeforeRename(n); err != nil {
 		return err
 	}
-	name := filename.FormatDiverted(target.name, conflictLabel)
+	name := filename.FormatDiverted(target.name, string(save.LabelConflict))
 	path := h.inodes.getChildPath(target.parent, name)
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 		return transaction.Rename(temporary.path, path, cowstore.SourceVersion(temporary.getVersion()))
@@ -55,7 +57,7 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 	}
 	conflict := fmt.Errorf("%s committed version %d during this save: %w",
 		target.inode.info.Author, target.getVersion(), cowstore.ErrConflict)
-	n.diversion = &diversion{name: name, cause: conflict}
+	n.save.RecordRenameConflict(name, conflict)
 	h.recordRename(n)
 	h.inodes.detachInode(n)
 	h.logDiversion(h.inodes.getPath(target.inode), moved.Path, conflict)

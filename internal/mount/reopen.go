@@ -18,7 +18,7 @@ func (h *openHandler) getLastLookup(header *fuse.InHeader) *atomic.Uint64 {
 // of Samba's do. A redirected writer sets the kernel's size of the inode, which would end such a reader's cached reads.
 func (h *openHandler) isReopen(header *fuse.InHeader) bool {
 	return h.getLastLookup(header).Swap(0) != header.NodeId ||
-		hasPathDescriptor(int(header.Pid), fileIdentity{h.device, h.inodes.getInode(header.NodeId).inodeNumber})
+		h.processes.HasPathDescriptor(int(header.Pid), h.getFileID(h.inodes.getInode(header.NodeId)))
 }
 
 // reopenInode serves an open that reaches a superseded inode without a lookup, through /proc/self/fd/N or a bind mount.
@@ -39,13 +39,14 @@ func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, 
 	switch {
 	case isWriter && n.showsReplacement.Load():
 		return nil, syscall.ESTALE
-	case len(n.handles) == 0:
+	case !n.save.HasHandles():
 		if n.kind != kindEntry || !h.advanceClosedInode(n, isWriter) {
 			return nil, syscall.ESTALE
 		}
-		n.isUnlinked, n.isRemoved, n.diversion, n.failure = false, false, nil, nil
-	case isWriter && n.hasOnlyReaders():
-		if current == nil || !current.isWriter || current.inode.identity.Load() != n.identity.Load() {
+		n.save.Reset()
+		n.isRemoved = false
+	case isWriter && n.save.HasOnlyReaders():
+		if current == nil || !current.IsWriter() || current.inode.identity.Load() != n.identity.Load() {
 			return nil, syscall.ESTALE
 		}
 		// The readers keep n and its page cache.
@@ -66,7 +67,7 @@ func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
 	if err != nil {
 		return false
 	}
-	isReplaced := n.showsReplacement.Load() || n.isUnlinked || newest.Info().Identity != n.identity.Load()
+	isReplaced := n.showsReplacement.Load() || n.save.IsUnlinked() || newest.Info().Identity != n.identity.Load()
 	if isReplaced && isWriter {
 		newest.Close()
 		return false
@@ -85,7 +86,7 @@ func (v *volume) getSubject(id uint64) *kernelInode {
 	}
 	target.mutex.RLock()
 	defer target.mutex.RUnlock()
-	if !target.hasWriters() {
+	if !target.save.HasWriters() {
 		return n
 	}
 	return target

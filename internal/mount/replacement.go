@@ -13,7 +13,7 @@ type replacement struct{ temporaryPath, targetPath string }
 
 // isReplacement reports whether the inode is a new file that was renamed over a committed one. It requires the mutex.
 func (n *kernelInode) isReplacement() bool {
-	return n.identity.Load() == 0 && n.info.Version != 0 && n.diversion == nil && !n.provenance.overwritesTarget
+	return n.identity.Load() == 0 && n.info.Version != 0 && n.save.GetDiversion() == nil && !n.provenance.overwritesTarget
 }
 
 // prepareDestination is prepareFile for a commit at filePath, and returns the path at which the file is written. A

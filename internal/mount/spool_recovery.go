@@ -10,6 +10,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
@@ -78,7 +80,7 @@ func (d *spoolDirectory) recoverSpool(
 		}
 		content.Base.Path = basePath
 	}
-	recoveryPath := path.Join(directory, filename.FormatDiverted(name, recoveryLabel))
+	recoveryPath := path.Join(directory, filename.FormatDiverted(name, string(save.LabelRecovery)))
 	if _, err = client.Update(ctx, func(transaction *cowstore.Transaction) error {
 		return content.writeFile(ctx, transaction, recoveryPath, s.data)
 	}); err != nil {

@@ -1,14 +1,11 @@
 package mount
 
 import (
-	"errors"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
-
-var errRequestAbandoned = errors.New("a call that changed the file timed out or was interrupted")
 
 // supervisor bounds the duration of the requests that can wait for the cluster (supervisor_requests.go), and keeps one
 // that did not complete from publishing a file.
@@ -24,7 +21,7 @@ type supervisor struct {
 func newSupervisor(handlers fuse.RawFileSystem, v *volume, options Options) *supervisor {
 	s := &supervisor{RawFileSystem: handlers, volume: v, timeout: options.Timeout, fileTimeout: options.FileTimeout}
 	s.watchdog = &v.watchdog
-	s.watchdog.logger, s.watchdog.requests = v.logger, map[uint64]*watchedRequest{}
+	s.watchdog.logger, s.watchdog.processes, s.watchdog.requests = v.logger, v.processes, map[uint64]*watchedRequest{}
 	s.breaker.probe = func() {
 		for {
 			if _, err := v.client.Stat(v.ctx, options.Root); !isTransient(err) {
@@ -42,6 +39,8 @@ func (s *supervisor) serveName(header *fuse.InHeader, handle func() fuse.Status,
 	if !s.breaker.admitRequest() {
 		return fuse.EIO
 	}
+	// The handler runs on after the watchdog's answer, which lets the kernel forget the inode.
+	defer s.volume.inodes.holdInode(header.NodeId)()
 	start := time.Now()
 	status, isLate := s.watchdog.runHandler(header, s.timeout, handle, func(cause syscall.Errno) syscall.Errno {
 		if s.volume.retries.abandonRetry(header.Pid); cause != syscall.ETIMEDOUT {
@@ -83,11 +82,11 @@ func (s *supervisor) serveFile(
 	n, start := file.inode, time.Now()
 	abandonDraft := func() {
 		switch {
-		case !file.isWriter || n.usesWriteAheadLog.Load():
+		case !file.IsWriter() || n.save.UsesWriteAheadLog():
 		case kind == writeRequest || kind == writebackRequest:
-			file.abandonDraft()
+			file.Abandon()
 		case kind == closeRequest:
-			n.hasAbandonedRequest.Store(true)
+			n.save.Abandon()
 		}
 	}
 	if n.isQueuedBehindTimeout(kind) {
@@ -142,7 +141,7 @@ func (s *supervisor) hasLateHandler(header *fuse.InHeader) bool {
 
 // cancelAbandonedCommit keeps a commit that still waits for the catalog from publishing a save that has failed.
 func (n *kernelInode) cancelAbandonedCommit() {
-	if cancel := n.cancelCommit.Load(); cancel != nil && n.hasAbandonedRequest.Load() {
+	if cancel := n.cancelCommit.Load(); cancel != nil && n.save.IsAbandoned() {
 		(*cancel)()
 	}
 }
@@ -159,7 +158,7 @@ func (n *kernelInode) recordTimeout(kind fileRequestKind) {
 func (n *kernelInode) isQueuedBehindTimeout(kind fileRequestKind) bool {
 	last := n.timedOutAt.Load()
 	return last != nil && time.Since(*last) < queueDrainTimeout &&
-		(kind == repeatableRequest || kind == downgradeRequest || kind == writeRequest && n.hasAbandonedRequest.Load())
+		(kind == repeatableRequest || kind == downgradeRequest || kind == writeRequest && n.save.IsAbandoned())
 }
 
 // isTimeout allows for a client that stops retrying when its next delay would pass the deadline.
@@ -169,7 +168,7 @@ func isTimeout(start time.Time, timeout time.Duration) bool { return time.Since(
 func (s *supervisor) undoOpen(handleID uint64, flags uint32) {
 	file := s.volume.files.getHandle(handleID)
 	if flags&(syscall.O_CREAT|syscall.O_TRUNC) != 0 {
-		file.abandonDraft()
+		file.Abandon()
 	}
 	s.Release(nil, &fuse.ReleaseIn{InHeader: fuse.InHeader{NodeId: file.inode.id}, Fh: handleID})
 }

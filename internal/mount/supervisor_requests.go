@@ -48,6 +48,7 @@ func (s *supervisor) RemoveXAttr(c cancellation, in *fuse.InHeader, name string)
 }
 
 func (s *supervisor) Rename(c cancellation, in *fuse.RenameIn, oldName, newName string) fuse.Status {
+	defer s.volume.inodes.holdInode(in.Newdir)()
 	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.Rename(c, in, oldName, newName) }, nil)
 }
 
@@ -58,6 +59,7 @@ func (s *supervisor) Access(c cancellation, in *fuse.AccessIn) fuse.Status {
 // GetAttr bypasses the circuit breaker, because a mount point must answer during an outage. Without a LOOKUP before it,
 // a GETATTR of a file comes from fstat.
 func (s *supervisor) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	defer s.volume.inodes.holdInode(in.NodeId)()
 	timeout := s.fileTimeout
 	if s.volume.inodes.getInode(in.NodeId).isDirectory() {
 		timeout = s.timeout

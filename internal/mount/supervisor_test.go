@@ -9,15 +9,17 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 func TestWritebackAfterAnotherHandlesTimeoutIsCommitted(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		s, handle := newSupervisor(fs, fs.volume, Options{FileTimeout: time.Hour}), fs.files.getHandle(handleID)
-		handle.opener.canMap = true
+		handle.SetOpener(process.Opener{CanMap: true})
 		handle.inode.timedOutAt.Store(new(time.Now()))
-		handle.inode.hasAbandonedRequest.Store(true)
+		handle.inode.save.Abandon()
 		_, status := s.Write(nil, &fuse.WriteIn{Fh: handleID, WriteFlags: fuse.WRITE_CACHE}, []byte("2"))
 		require.Equal(t, fuse.OK, status)
 		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
@@ -56,11 +58,27 @@ func (d delayedTruncation) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse
 	return d.fileSystem.SetAttr(c, in, out)
 }
 
+// databaseEnvironment makes every file that of a database in WAL mode.
+type databaseEnvironment struct{ saveEnvironment }
+
+func (databaseEnvironment) IsDatabaseFile(int) bool { return true }
+
+// useWriteAheadLog gives the handle of runWithWriter a state machine that has committed a write to a database.
+func useWriteAheadLog(t *testing.T, fs *fileSystem, handleID uint64) {
+	handle := fs.files.getHandle(handleID)
+	handle.inode.save = save.NewFile(databaseEnvironment{saveEnvironment{fs.volume, handle.inode}}, fs.processes)
+	handle.Handle = handle.inode.save.Open(true)
+	_, status := fs.Write(nil, &fuse.WriteIn{Fh: handleID}, []byte("1"))
+	require.Equal(t, fuse.OK, status)
+	require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
+	require.True(t, handle.inode.save.UsesWriteAheadLog())
+}
+
 func TestTimedOutTruncationRemovesNoLaterWrite(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		s := newSupervisor(delayedTruncation{fs}, fs.volume, Options{FileTimeout: time.Second})
 		s.watchdog.device = -1
-		fs.files.getHandle(handleID).inode.usesWriteAheadLog.Store(true)
+		useWriteAheadLog(t, fs, handleID)
 		truncation := &fuse.SetAttrIn{}
 		truncation.Unique, truncation.NodeId = 1, fs.files.getHandle(handleID).inode.id
 		truncation.Valid, truncation.Fh = fuse.FATTR_SIZE|fuse.FATTR_FH, handleID
@@ -82,11 +100,12 @@ func TestWriteAfterReleaseChangesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 				handle := fs.files.getHandle(handleID)
+				fs.publisher.appendCommitDelay = defaultAppendCommitDelay
 				require.NoError(t, fs.publisher.releaseHandle(handle))
 				request.Unique, request.Fh = 1, handleID
 				fs.watchdog.requests = map[uint64]*watchedRequest{request.Unique: {isAnswered: true}}
 				_, status := fs.Write(nil, &request, []byte("2"))
-				time.Sleep(2 * appendCommitDelay)
+				time.Sleep(2 * defaultAppendCommitDelay)
 				client.RequireContent("/file", []byte("1"))
 				require.Equal(t, fuse.EIO, status)
 				require.Nil(t, handle.inode.draft)
@@ -107,4 +126,25 @@ func TestOnlyRequestsThatTheKernelQueuesFailAfterATimeout(t *testing.T) {
 			require.Equal(t, expected, status)
 		})
 	}
+}
+
+// delayedLookup starts the handler of a LOOKUP after a minute.
+type delayedLookup struct{ *fileSystem }
+
+func (d delayedLookup) Lookup(c cancellation, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	time.Sleep(time.Minute)
+	return d.fileSystem.Lookup(c, in, name, out)
+}
+
+func TestTimedOutHandlerOutlivesTheKernelsInode(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, _ uint64) {
+		client.PutFile("/shot/scene", nil)
+		directory, err := fs.openHandler.resolver.lookUpChild(fs.inodes.getRoot(), "shot")
+		require.NoError(t, err)
+		s := newSupervisor(delayedLookup{fs}, fs.volume, Options{Timeout: time.Second})
+		s.watchdog.device = -1
+		time.AfterFunc(time.Minute/2, func() { s.Forget(directory.id, 1) })
+		require.Equal(t, fuse.OK, s.Lookup(nil, new(newRequestHeader(directory.id)), "scene", &fuse.EntryOut{}))
+		require.Nil(t, fs.inodes.getInode(directory.id))
+	})
 }

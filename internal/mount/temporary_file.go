@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/filename"
 )
@@ -98,7 +100,7 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 		if own == nil {
 			return os.ErrNotExist
 		}
-		conflictName := filename.FormatDiverted(targetName, conflictLabel)
+		conflictName := filename.FormatDiverted(targetName, string(save.LabelConflict))
 		_, err := transaction.CloneReader(own, r.inodes.getChildPath(parent, conflictName))
 		return err
 	})
@@ -135,6 +137,6 @@ func (v *volume) hasDisplacedFile(o operand) bool {
 		}
 		n.mutex.RLock()
 		defer n.mutex.RUnlock()
-		return n.draft != nil && n.diversion == nil && !n.isUnlinked && !n.hasOnlyAppends()
+		return n.draft != nil && n.save.GetDiversion() == nil && !n.save.IsUnlinked() && !n.save.HasOnlyAppends()
 	})
 }

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
 
@@ -20,9 +22,12 @@ type volume struct {
 	ctx, fileCtx context.Context
 	client       *cowstore.Client
 	namespace    namespaceReader
+	processes    process.Inspector
 	logger       *slog.Logger
 	owner        fuse.Owner
 	server       *fuse.Server
+	// unmounting is closed when the shutdown begins.
+	unmounting chan struct{}
 	// timeout bounds the repetitions of a change that loses races against other machines.
 	timeout time.Duration
 	// emulatesOldKernel lets tests cover the writes through the page cache (cached_writes.go) on any kernel.
@@ -39,7 +44,7 @@ type volume struct {
 	files       handleTable[fileHandle]
 	locks       lockTable
 	pins        pinReservations
-	probes      handleProbes
+	probes      probeTable
 	retries     retryTable
 	watchdog    watchdog
 	// committedGrowth is the number of bytes by which this mount's commits have extended files.

@@ -11,6 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/process"
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
@@ -28,8 +31,9 @@ const (
 // and the kernel discards its reply.
 type watchdog struct {
 	// device is the descriptor of /dev/fuse.
-	device int
-	logger *slog.Logger
+	device    int
+	logger    *slog.Logger
+	processes process.Table
 
 	mutex sync.Mutex
 	// requests holds the running handlers by their request's Unique. They share one timer, because setting one for each
@@ -89,7 +93,7 @@ func (w *watchdog) checkPending(unique uint64) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if request := w.requests[unique]; request != nil && request.isAnswered {
-		return errRequestAbandoned
+		return save.ErrAbandoned
 	}
 	return nil
 }
@@ -113,14 +117,14 @@ func (w *watchdog) checkRequests() {
 	maps.DeleteFunc(requests, func(_ uint64, request *watchedRequest) bool { return request.isAnswered })
 	w.mutex.Unlock()
 	for _, request := range requests {
-		var thread threadState
+		var thread process.State
 		if time.Since(request.start) > interruptDelay {
-			thread, _ = inspectThread(int(request.header.Pid))
+			thread, _ = w.processes.InspectThread(int(request.header.Pid))
 		}
 		switch {
-		case thread.isKilled:
+		case thread.IsKilled:
 			w.answerRequest(request, syscall.ESRCH)
-		case thread.hasTerminatingSignal:
+		case thread.HasTerminatingSignal:
 			w.answerRequest(request, syscall.EINTR)
 		case time.Since(request.start) > request.timeout+timeoutMargin:
 			w.answerRequest(request, syscall.ETIMEDOUT)

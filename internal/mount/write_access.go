@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"syscall"
 
+	"github.com/timbrel-animation/cowstore/internal/mount/save"
+
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/filename"
@@ -37,7 +39,7 @@ func (p *publisher) checkQuota(n *kernelInode, size int64) error {
 		growth -= n.reader.Size()
 	}
 	// A new file that was renamed onto another one frees an unknown size.
-	isCharged := !n.isUnlinked && (n.reader != nil || n.info.Version == 0)
+	isCharged := !n.save.IsUnlinked() && (n.reader != nil || n.info.Version == 0)
 	committedGrowth := p.committedGrowth.Load()
 	margin := quotaRefreshMargin + committedGrowth - n.committedGrowthAtQuotaCheck
 	if !isCharged || !access.HasQuota || growth <= access.RemainingBytes-margin || size <= n.info.Size {
@@ -60,7 +62,7 @@ func (p *publisher) keepRefusedDraft(n *kernelInode) {
 	var result cowstore.CommitResult
 	err := d.prepareFile()
 	if err == nil {
-		recoveryPath := p.inodes.getChildPath(parent, filename.FormatDiverted(name, recoveryLabel))
+		recoveryPath := p.inodes.getChildPath(parent, filename.FormatDiverted(name, string(save.LabelRecovery)))
 		err = cmp.Or(d.file.SaveAs(recoveryPath, cowstore.WithMode(n.info.Mode)), d.file.SaveAsDeleted(recoveryPath))
 	}
 	if err == nil {

@@ -71,7 +71,7 @@ func readWriteLog(content io.ReaderAt, info cowstore.FileInfo) (log writeLog, er
 // encodeWriteLog returns the attribute for the commit of the draft, or nil if that has none.
 func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	n := d.inode
-	if n.diversion != nil || n.reader == nil || len(d.changes.ranges) > maxLoggedRangeCount ||
+	if n.save.GetDiversion() != nil || n.reader == nil || len(d.changes.ranges) > maxLoggedRangeCount ||
 		!d.changes.isTruncationDeferred && !d.volume.locks.hasWholeLock(n) {
 		return nil, nil
 	}

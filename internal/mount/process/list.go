@@ -1,50 +1,46 @@
-package mount
+package process
 
 import (
 	"bytes"
-	"maps"
 	"os"
 	"strconv"
-	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
-// processSet maps process IDs to the inode numbers of their directories in /proc, which tell a reused ID apart.
-type processSet map[int]uint64
+// Set maps process IDs to the inode numbers of their directories in /proc, which tell a reused ID apart.
+type Set map[int]uint64
 
-// processListing is the content of /proc after forkCount forks.
-type processListing struct {
+// listing is the content of /proc after forkCount forks.
+type listing struct {
 	forkCount uint64
-	processes processSet
+	processes Set
 }
-
-var lastProcessListing atomic.Pointer[processListing]
 
 // listProcesses returns all processes, and possibly some that have ended. A save calls it three times, so it reads the
 // directory only if a fork has happened since the last time. The kernel counts a fork after the child has appeared in
 // /proc, and before the child runs or the call returns.
-func listProcesses() (processSet, error) {
-	forkCount, err := readForkCount()
+func (p *Proc) listProcesses() (Set, error) {
+	forkCount, err := p.readForkCount()
 	if err != nil {
 		return nil, err
 	}
-	listing := lastProcessListing.Load()
+	last := p.lastListing.Load()
 	// An emulated /proc, such as gVisor's, always reports 0 forks.
-	if listing == nil || listing.forkCount != forkCount || forkCount == 0 {
-		listing = &processListing{forkCount: forkCount}
-		if listing.processes, err = readProcessDirectory(); err != nil {
+	if last == nil || last.forkCount != forkCount || forkCount == 0 {
+		last = &listing{forkCount: forkCount}
+		if last.processes, err = p.readProcessDirectory(); err != nil {
 			return nil, err
 		}
-		lastProcessListing.Store(listing)
+		p.lastListing.Store(last)
 	}
-	return maps.Clone(listing.processes), nil
+	return last.processes, nil
 }
 
 // readForkCount returns the number of processes and threads that have started since boot.
-func readForkCount() (uint64, error) {
-	statistics, err := os.ReadFile(getProcRoot() + "/stat")
+func (p *Proc) readForkCount() (uint64, error) {
+	statistics, err := os.ReadFile(p.getRoot() + "/stat")
 	if err != nil {
 		return 0, err
 	}
@@ -53,13 +49,13 @@ func readForkCount() (uint64, error) {
 	return strconv.ParseUint(string(value), 10, 64)
 }
 
-func readProcessDirectory() (processSet, error) {
-	directory, err := os.Open(getProcRoot())
+func (p *Proc) readProcessDirectory() (Set, error) {
+	directory, err := os.Open(p.getRoot())
 	if err != nil {
 		return nil, err
 	}
 	defer directory.Close()
-	processes, buffer := processSet{}, make([]byte, 16<<10)
+	processes, buffer := Set{}, make([]byte, 16<<10)
 	for {
 		length, err := unix.Getdents(int(directory.Fd()), buffer)
 		if length <= 0 {

@@ -1,4 +1,4 @@
-package mount
+package process
 
 import (
 	"cmp"
@@ -9,35 +9,34 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// fileIdentity is a file's st_dev and st_ino.
-type fileIdentity struct{ device, inodeNumber uint64 }
-
-// identifyFile follows symbolic links. It uses cached attributes, so it sends no request to any file system.
-func identifyFile(path string) (fileIdentity, error) {
+// IdentifyFile follows symbolic links. It uses cached attributes, so it sends no request to any file system.
+func IdentifyFile(path string) (FileID, error) {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return fileIdentity{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, err
+	if err != nil {
+		return FileID{}, err
+	}
+	return FileID{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, nil
 }
 
 // listDescriptors returns the descriptors of a process, and the thread whose directory in /proc shows them. That of the
 // main thread does not after its pthread_exit.
-func listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, err error) {
-	if descriptors, err = os.ReadDir(getProcPath(processID, "fd")); len(descriptors) > 0 {
+func (p *Proc) listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, err error) {
+	if descriptors, err = os.ReadDir(p.getPath(processID, "fd")); len(descriptors) > 0 {
 		return processID, descriptors, err
 	}
-	threads, listError := os.ReadDir(getProcPath(processID, "task"))
+	threads, listError := os.ReadDir(p.getPath(processID, "task"))
 	for _, thread := range threads {
 		if threadID, _ = strconv.Atoi(thread.Name()); threadID == processID {
 			continue
 		}
-		if descriptors, err := os.ReadDir(getProcPath(threadID, "fd")); len(descriptors) > 0 {
+		if descriptors, err := os.ReadDir(p.getPath(threadID, "fd")); len(descriptors) > 0 {
 			return threadID, descriptors, err
 		}
 	}
@@ -46,13 +45,13 @@ func listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, er
 
 // findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0. It
 // skips those that do not match.
-func findWritableDescriptor(
-	processID int, file fileIdentity, matches func(processID, descriptor, flags int) bool,
+func (p *Proc) findWritableDescriptor(
+	processID int, file FileID, matches func(processID, descriptor, flags int) bool,
 ) (flags int, err error) {
-	threadID, descriptors, err := listDescriptors(processID)
+	threadID, descriptors, err := p.listDescriptors(processID)
 	for _, descriptor := range descriptors {
 		number, _ := strconv.Atoi(descriptor.Name())
-		switch flags, err := readOpenFlags(threadID, descriptor.Name(), file); {
+		switch flags, err := p.readOpenFlags(threadID, descriptor.Name(), file); {
 		case errors.Is(err, os.ErrNotExist):
 			// The descriptor has just been closed.
 		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && matches(processID, number, flags):
@@ -75,23 +74,19 @@ type pathSearchResult struct {
 	expiresAt time.Time
 }
 
-// pathSearchResults is indexed by thread ID modulo its length.
-var pathSearchResults [4096]atomic.Pointer[pathSearchResult]
-
-// hasPathDescriptor reports whether the thread is known to have opened file with O_PATH or, if it has many descriptors,
-// a file just before.
-func hasPathDescriptor(threadID int, file fileIdentity) bool {
-	cache, start := &pathSearchResults[threadID%len(pathSearchResults)], time.Now()
+// HasPathDescriptor implements FileTable.
+func (p *Proc) HasPathDescriptor(threadID int, file FileID) bool {
+	cache, start := &p.pathSearchResults[threadID%len(p.pathSearchResults)], time.Now()
 	if last := cache.Load(); last != nil && last.threadID == threadID && start.Before(last.expiresAt) {
 		return last.isFound
 	}
-	descriptors, _ := os.ReadDir(getProcPath(threadID, "fd"))
+	descriptors, _ := os.ReadDir(p.getPath(threadID, "fd"))
 	isFound := slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
 		// The link of such a descriptor has no permission bits.
 		if link, err := descriptor.Info(); err != nil || link.Mode().Perm() != 0 {
 			return false
 		}
-		flags, _ := readOpenFlags(threadID, descriptor.Name(), file)
+		flags, _ := p.readOpenFlags(threadID, descriptor.Name(), file)
 		return flags&unix.O_PATH != 0
 	})
 	if len(descriptors) > maxUncachedDescriptorCount {
@@ -100,26 +95,26 @@ func hasPathDescriptor(threadID int, file fileIdentity) bool {
 	return isFound
 }
 
-func isSocket(processID int, descriptor os.DirEntry) bool {
-	target, _ := os.Readlink(getProcPath(processID, "fd/"+descriptor.Name()))
+func (p *Proc) isSocket(processID int, descriptor os.DirEntry) bool {
+	target, _ := os.Readlink(p.getPath(processID, "fd/"+descriptor.Name()))
 	return strings.HasPrefix(target, "socket:")
 }
 
-func mayHaveSocket(processID int) bool {
-	descriptors, err := os.ReadDir(getProcPath(processID, "fd"))
-	return err != nil || slices.ContainsFunc(descriptors, func(d os.DirEntry) bool { return isSocket(processID, d) })
+func (p *Proc) mayHaveSocket(processID int) bool {
+	descriptors, err := os.ReadDir(p.getPath(processID, "fd"))
+	return err != nil || slices.ContainsFunc(descriptors, func(d os.DirEntry) bool { return p.isSocket(processID, d) })
 }
 
 var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)
 
 // hasQueuedDescriptor reports whether a Unix socket of the process has an SCM_RIGHTS message that is not received yet.
-func hasQueuedDescriptor(processID int) bool {
-	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
+func (p *Proc) hasQueuedDescriptor(processID int) bool {
+	descriptors, _ := os.ReadDir(p.getPath(processID, "fd"))
 	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		if !isSocket(processID, descriptor) {
+		if !p.isSocket(processID, descriptor) {
 			return false
 		}
-		info, _ := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor.Name()))
+		info, _ := os.ReadFile(p.getPath(processID, "fdinfo/"+descriptor.Name()))
 		return queuedDescriptorPattern.Match(info)
 	})
 }
@@ -127,15 +122,15 @@ func hasQueuedDescriptor(processID int) bool {
 var inodeNumberPattern = regexp.MustCompile(`\nino:\s+(\d+)`)
 
 // readOpenFlags returns 0 if descriptor does not refer to file.
-func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags int, err error) {
-	identity, statError := identifyFile(getProcPath(processID, "fd/"+descriptor))
+func (p *Proc) readOpenFlags(processID int, descriptor string, file FileID) (flags int, err error) {
+	identity, statError := IdentifyFile(p.getPath(processID, "fd/"+descriptor))
 	if statError == nil && identity != file {
 		return 0, nil
 	}
-	info, err := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor))
+	info, err := os.ReadFile(p.getPath(processID, "fdinfo/"+descriptor))
 	if statError != nil && err == nil {
 		// Its file system has failed, or is the FUSE mount of another user. From Linux 5.14 on, info has the inode number.
-		if match := inodeNumberPattern.FindSubmatch(info); match == nil || string(match[1]) == fmt.Sprint(file.inodeNumber) {
+		if match := inodeNumberPattern.FindSubmatch(info); match == nil || string(match[1]) == fmt.Sprint(file.InodeNumber) {
 			return 0, statError
 		}
 		return 0, nil
@@ -146,23 +141,24 @@ func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags i
 	return flags, err
 }
 
-func hasWritableMapping(processID int, file fileIdentity) (bool, error) {
-	mappings, err := listWritableMappings(processID, file)
+// HasWritableMapping implements HolderFinder.
+func (p *Proc) HasWritableMapping(processID int, file FileID) (bool, error) {
+	mappings, err := p.listWritableMappings(processID, file)
 	return len(mappings) > 0, err
 }
 
-func listWritableMappings(processID int, file fileIdentity) ([]*procfs.ProcMap, error) {
-	root, err := procfs.NewFS(getProcRoot())
+func (p *Proc) listWritableMappings(processID int, file FileID) ([]*procfs.ProcMap, error) {
+	root, err := procfs.NewFS(p.getRoot())
 	if err != nil {
 		return nil, err
 	}
-	threadID, _, _ := listDescriptors(processID)
+	threadID, _, _ := p.listDescriptors(processID)
 	process, err := root.Proc(threadID)
 	if err != nil {
 		return nil, err
 	}
 	mappings, err := process.ProcMaps()
 	return slices.DeleteFunc(mappings, func(mapping *procfs.ProcMap) bool {
-		return !mapping.Perms.Shared || !mapping.Perms.Write || file != fileIdentity{mapping.Dev, mapping.Inode}
+		return !mapping.Perms.Shared || !mapping.Perms.Write || file != FileID{mapping.Dev, mapping.Inode}
 	}), err
 }

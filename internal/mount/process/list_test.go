@@ -1,4 +1,4 @@
-package mount
+package process
 
 import (
 	"os/exec"
@@ -8,12 +8,13 @@ import (
 )
 
 func TestProcessListIncludesEachNewChild(t *testing.T) {
+	p := &Proc{}
 	for range 20 {
-		_, err := listProcesses()
+		_, err := p.listProcesses()
 		require.NoError(t, err)
 		child := exec.CommandContext(t.Context(), "true")
 		require.NoError(t, child.Start())
-		processes, err := listProcesses()
+		processes, err := p.listProcesses()
 		require.NoError(t, err)
 		require.Contains(t, processes, child.Process.Pid)
 		require.NoError(t, child.Wait())

@@ -1,4 +1,4 @@
-package mount
+package process
 
 import (
 	"os/exec"
@@ -22,7 +22,7 @@ func TestBlockedSignalDoesNotTerminate(t *testing.T) {
 	require.NoError(t, err)
 
 	require.NoError(t, child.Process.Signal(syscall.SIGTERM))
-	state, err := inspectThread(child.Process.Pid)
+	state, err := new(Proc).InspectThread(child.Process.Pid)
 	require.NoError(t, err)
-	require.False(t, state.hasTerminatingSignal)
+	require.False(t, state.HasTerminatingSignal)
 }
