@@ -127,6 +127,7 @@ func TestSingleReplicaStartsAfterReboot(t *testing.T) {
 func TestSnapshotOfSeveralChunksRestoresReplica(t *testing.T) {
 	t.Parallel()
 	g := startGroup(t, rpctest.NewNetwork(), 3, 256<<10)
+	g.startWitness()
 	for _, isErased := range []bool{false, true} {
 		lagging := g.replicas[2]
 		lagging.stop()
@@ -313,7 +314,7 @@ func TestBackupOmitsEntriesThatALaterLeaderOverwrote(t *testing.T) {
 		starts := []*protocol.TermStart{{Term: term + 1, Index: committedIndex, PreviousTerm: term}}
 		return &protocol.WitnessState{TermStarts: starts}, nil
 	})
-	g.network.Attach(leader.options.Address, mux)
+	g.network.Attach("block-server", mux)
 	g.waitUntil("the entry is omitted", func() bool {
 		commands, err := leader.ListBackupCommands(committedIndex - 1)
 		return err == nil && len(commands) == 0
