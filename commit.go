@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -129,6 +130,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		return t.commitStalePatch(ctx, file)
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
+	patch.UploadedBytes = file.writer.GetUploadedBytes()
 	result, err := t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt, request.AdditionalTransactions = request.Attempt, nil
 		patch.Path = file.options.path
@@ -304,6 +306,9 @@ func (f *File) flushOperation(ctx context.Context, earlier []operation) (*protoc
 	if f.base != nil {
 		write.BaseVersion, write.BaseChecksum = f.base.File.Version, f.base.File.Root.ComputeChecksum()
 		inherited = f.base.File
+	}
+	if f.transaction.lease.Level >= feature.Level3 {
+		write.UploadedBytes = new(f.writer.GetUploadedBytes())
 	}
 	if err := f.awaitVerification(ctx, write); err != nil {
 		return nil, err

@@ -20,6 +20,8 @@ func (c *Client) CheckWriteAccess(ctx context.Context, path string, addedBytes i
 	switch {
 	case access.IsDenied:
 		return errcode.PermissionDenied.Errorf("the user has no write access to %q", path)
+	case access.UploadRefusal != "":
+		return errcode.QuotaExceeded.Errorf("%s", access.UploadRefusal)
 	case access.HasQuota && addedBytes > access.RemainingBytes:
 		return errcode.QuotaExceeded.Errorf("%q would grow by at least %s, but its quota has %s left",
 			path, units.FormatSize(addedBytes), units.FormatSize(access.RemainingBytes))

@@ -17,6 +17,8 @@ type WriteAccess struct {
 	RemainingBytes int64
 	// RefusesNewEntry means that a limit on metadata leaves no room for an entry at the path. Only NameLock.Entry has it.
 	RefusesNewEntry bool
+	// UploadRefusal, unless it is empty, says why a quota refuses all new data, even in place of other data.
+	UploadRefusal string
 }
 
 // GetWriteAccess returns the client's access to path, which need not exist. It fails with fs.ErrPermission if the
@@ -32,6 +34,7 @@ func decodeWriteAccess(access *protocol.WriteAccess) WriteAccess {
 		HasQuota:        access != nil && access.RemainingBytes != nil,
 		RemainingBytes:  int64(min(access.GetRemainingBytes(), math.MaxInt64)),
 		RefusesNewEntry: access.GetRefusesNewEntry(),
+		UploadRefusal:   access.GetUploadRefusal(),
 	}
 }
 

@@ -25,13 +25,14 @@ func newConfigCommand(app *application) *cobra.Command {
 			return app.printSettings(settings.Decode(current), names)
 		}),
 	}
+	var force bool
 	set := &cobra.Command{
-		Use:     "set NAME=VALUE...",
+		Use:     "set NAME=VALUE... [--force]",
 		Short:   "Change settings, all together or not at all",
 		Example: "  cowstore config set retention=7d grace_period=2h",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, assignments []string) error {
-			request := &protocol.SetSettingsRequest{Assignments: assignments}
+			request := &protocol.SetSettingsRequest{Assignments: assignments, Force: force}
 			updated, err := catalogclient.CallAssignment(ctx, cluster.Catalog, protocol.SetSettings, request)
 			if err != nil {
 				return err
@@ -39,6 +40,7 @@ func newConfigCommand(app *application) *cobra.Command {
 			return app.printSettings(settings.Decode(updated), nil)
 		}),
 	}
+	set.Flags().BoolVar(&force, "force", false, "lower retention even if that erases earlier or deleted versions")
 	return newGroupCommand("config", "Read and change the cluster's settings", get, set)
 }
 

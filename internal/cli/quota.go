@@ -15,9 +15,11 @@ import (
 )
 
 type quotaReport struct {
-	Path       string `json:"path"`
-	LimitBytes uint64 `json:"limit_bytes"`
-	UsedBytes  uint64 `json:"used_bytes"`
+	Path               string `json:"path"`
+	LimitBytes         uint64 `json:"limit_bytes"`
+	UsedBytes          uint64 `json:"used_bytes"`
+	RetainedBytes      uint64 `json:"retained_bytes"`
+	RetainedLimitBytes uint64 `json:"retained_limit_bytes"`
 }
 
 func newQuotaCommand(app *application) *cobra.Command {
@@ -74,13 +76,15 @@ func (a *application) listQuotas(ctx context.Context, cluster *connection.Connec
 		return err
 	}
 	reports := []quotaReport{}
-	rows := [][]string{{"PATH", "USED", "LIMIT"}}
+	rows := [][]string{{"PATH", "USED", "LIMIT", "RETAINED", "RETAINED LIMIT"}}
 	for _, quota := range response.Quotas {
 		reports = append(reports, quotaReport{
 			Path: quota.Path, LimitBytes: quota.GetLimitBytes(), UsedBytes: quota.UsedBytes,
+			RetainedBytes: quota.RetainedBytes, RetainedLimitBytes: quota.RetainedLimitBytes,
 		})
 		rows = append(rows, []string{
 			quota.Path, units.FormatSize(int64(quota.UsedBytes)), units.FormatSize(int64(quota.GetLimitBytes())),
+			units.FormatSize(int64(quota.RetainedBytes)), units.FormatSize(int64(quota.RetainedLimitBytes)),
 		})
 	}
 	return a.printTable(reports, rows)

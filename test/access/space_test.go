@@ -18,7 +18,8 @@ func TestQuotaAndDistinctUsage(t *testing.T) {
 	artist.runCommand(0, "put", writeLocalFile(t, 4), "/show/a")
 	artist.runCommand(0, "clone", "/show/a", "/show/b")
 	require.Contains(t, artist.runCommand(exitRefused, "clone", "/show/a", "/show/c").Stderr, "quota")
-	require.JSONEq(t, `[{"path": "/show", "limit_bytes": 524288, "used_bytes": 524288}]`,
+	require.JSONEq(t, `[{"path": "/show", "limit_bytes": 524288, "used_bytes": 524288,
+		"retained_bytes": 0, "retained_limit_bytes": 2621440}]`,
 		artist.runCommand(0, "quota", "ls", "--json").Stdout)
 
 	var usage struct {

@@ -200,7 +200,7 @@ func (f *fixture) runEveryCommand() {
 	}
 	runCommands(
 		"restore -r /tree", "gc pause", "gc run --dry-run", "gc resume",
-		"catalog backup-schedule --directory DIRECTORY", "config set retention=0",
+		"catalog backup-schedule --directory DIRECTORY", "config set retention=0 --force",
 	)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")
 	require.NoError(f.t, f.StopNode(f.t.Context(), "proxy-1"))

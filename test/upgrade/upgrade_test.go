@@ -54,7 +54,7 @@ func TestGoingBackUnderLoad(t *testing.T) {
 	f.compareReplicas()
 
 	// From here on, both releases purge versions and free blocks.
-	f.runCommands(current, "config set retention=1s")
+	f.runCommands(current, "config set retention=1s --force")
 	stopPreviousLoad, stopCurrentLoad := f.startLoad(previous, "old-client"), f.startLoad(current, "new-client")
 	f.waitUntil("blocks are freed", func() bool {
 		var status struct {

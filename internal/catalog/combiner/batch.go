@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -199,7 +200,7 @@ func (b *batch) commitPatches(
 				Kind: &protocol.Operation_Write{
 					Write: &protocol.WriteFile{
 						Root: b.root, BaseVersion: version, IsContended: b.isContended,
-						BaseChecksum: b.current.File.Root.ComputeChecksum(),
+						BaseChecksum: b.current.File.Root.ComputeChecksum(), UploadedBytes: b.sumUploadedBytes(),
 					},
 				},
 			}}
@@ -207,6 +208,18 @@ func (b *batch) commitPatches(
 			return result, err
 		})
 	return result, outcomes, err
+}
+
+// sumUploadedBytes returns nil below feature level 3.
+func (b *batch) sumUploadedBytes() *uint64 {
+	if b.options.Database.GetLocalLevel() < feature.Level3 {
+		return nil
+	}
+	var sum uint64
+	for _, folded := range b.folded {
+		sum += min(folded.request.UploadedBytes, b.root.Size)
+	}
+	return &sum
 }
 
 func (b *batch) releaseResources() {

@@ -122,6 +122,9 @@ func purgeChangeRecord(tx *state.Tx, key state.Key, record *catalogpb.ChangeReco
 	for _, trashKey := range record.DeletedEntries {
 		purgeTrashEntry(tx, record.Epoch, trashKey)
 	}
+	for _, charge := range record.Turnover {
+		refundTurnover(tx, charge)
+	}
 	if record.MetadataBytes > 0 {
 		refundMetadataBytes(tx, record.User, record.MetadataBytes)
 	}

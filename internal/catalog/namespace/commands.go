@@ -90,16 +90,23 @@ func GetSettings(reader state.Reader) settings.Settings {
 	return settings.Decode(sharedSettings.Get(reader, state.NewKey(0)))
 }
 
+func checkSettingsLevel(reader state.Reader, request *protocol.SetSettingsRequest) error {
+	for _, name := range []string{settings.DirectTransferSizeName, settings.RetainedQuotaFactorName} {
+		if settings.HasName(request.Assignments, name) {
+			return state.GetLevel(reader).Require(feature.Level3, "the setting "+name)
+		}
+	}
+	return nil
+}
+
 func applySetSettings(tx *state.Tx, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {
 	if name := settings.FindUserLimit(request.Assignments); name != "" {
 		if err := state.GetLevel(tx).Require(feature.Level2, "the setting "+name); err != nil {
 			return nil, err
 		}
 	}
-	if name := settings.DirectTransferSizeName; settings.HasName(request.Assignments, name) {
-		if err := state.GetLevel(tx).Require(feature.Level3, "the setting "+name); err != nil {
-			return nil, err
-		}
+	if err := checkSettingsLevel(tx, request); err != nil {
+		return nil, err
 	}
 	updated, err := GetSettings(tx).Update(request.Assignments)
 	if err != nil {

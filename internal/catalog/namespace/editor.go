@@ -41,8 +41,10 @@ func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
 
 // finishCommand ends each successful use of an editor.
 func (e *editor) finishCommand() error {
+	// Exceeding the quota itself is the better explanation.
+	turnoverError := e.settleTurnover()
 	e.storeRecord()
-	return e.settleUsage()
+	return cmp.Or(e.settleUsage(), turnoverError)
 }
 
 func (e *editor) newHistory() history {

@@ -5,6 +5,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 )
 
 // GetEpoch returns the catalog's only clock (R3). It starts at 1.
@@ -28,11 +29,16 @@ func applyAdvanceEpoch(tx *state.Tx, command *catalogpb.AdvanceEpoch) (*protocol
 // beginEpoch increments and returns the epoch, and retires everything whose retention has passed. retiredBefore never
 // falls, so a longer retention setting revives nothing.
 func beginEpoch(tx *state.Tx) uint64 {
-	epoch, current := currentEpoch.Increment(tx), GetSettings(tx)
-	limit := max(retiredBefore.Get(tx), epoch-min(epoch, current.CountEpochs(current.Retention)))
+	epoch := currentEpoch.Increment(tx)
+	limit := max(retiredBefore.Get(tx), computeRetiredBefore(GetSettings(tx), epoch))
 	retiredBefore.Set(tx, limit)
 	retirements.Put(tx, state.NewKey(epoch), &catalogpb.Retirement{RetiredBefore: limit})
 	return epoch
+}
+
+// computeRetiredBefore returns the first epoch whose retention has not passed in epoch.
+func computeRetiredBefore(current settings.Settings, epoch uint64) uint64 {
+	return epoch - min(epoch, current.CountEpochs(current.Retention))
 }
 
 // advancePurgeLimit releases for purging what was retired in the epochs below observedEpoch, which every live lease

@@ -145,6 +145,7 @@ func (f *fixture) requireEmptyNamespace() {
 	require.Zero(f.t, countRows(f, pastLocations))
 	require.Zero(f.t, countRows(f, changeRecords))
 	require.Zero(f.t, countRows(f, changeIndex))
+	require.Zero(f.t, countRows(f, quotaTurnover))
 }
 
 // client is a user with one lease.

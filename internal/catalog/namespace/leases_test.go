@@ -14,7 +14,7 @@ import (
 )
 
 func (c *client) setSettings(assignments ...string) {
-	_, err := c.SetSettings(c.ctx, &protocol.SetSettingsRequest{Assignments: assignments})
+	_, err := c.SetSettings(c.ctx, &protocol.SetSettingsRequest{Assignments: assignments, Force: true})
 	require.NoError(c.t, err)
 }
 

@@ -40,6 +40,9 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	} else if err := e.recordLink(target, measurePath(sourceNames), removed, added); err != nil {
 		return nil, err
 	}
+	e.chargeTurnover(operationEffect{
+		target: target, operation: operation, previousVersion: previousVersion, removed: removed, added: added,
+	})
 	path := target.String()
 	e.budget.chargeEntry(path, target.file)
 	if len(target.file.ExtendedAttributes) > maxCheapAttributeCount {

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -53,6 +54,8 @@ func (s *Service) ListQuotas(ctx context.Context, _ *protocol.Empty) (*protocol.
 		for _, quota := range quotas.Scan(reader, nil, nil) {
 			if permissions.Allows(readLevel, quota.Path) {
 				quota.UsedBytes = measureQuotaUsage(reader, quota).getBytes()
+				quota.RetainedBytes = estimateRetainedBytes(reader, quota)
+				quota.RetainedLimitBytes = computeRetainedLimit(reader, quota)
 				list.Quotas = append(list.Quotas, quota)
 			}
 		}
@@ -86,6 +89,9 @@ func findWriteAccess(reader state.Reader, permissions access.Permissions, path *
 	}
 	var tightest *protocol.WriteAccess
 	for quota := range scanCoveringQuotas(reader, path.names) {
+		if err := checkRetainedBytes(reader, quota); err != nil {
+			return &protocol.WriteAccess{RemainingBytes: new(uint64), UploadRefusal: err.Error()}
+		}
 		remainingBytes := quota.GetLimitBytes() - min(quota.GetLimitBytes(), measureQuotaUsage(reader, quota).getBytes())
 		if tightest == nil || remainingBytes < tightest.GetRemainingBytes() {
 			tightest = &protocol.WriteAccess{RemainingBytes: &remainingBytes}
@@ -94,11 +100,18 @@ func findWriteAccess(reader state.Reader, permissions access.Permissions, path *
 	return tightest
 }
 
-// affectedQuotas are the quotas to which a commit can add bytes, each with its usage before the commit.
+// affectedQuotas are the quotas to which a commit can add bytes.
 type affectedQuotas struct {
-	quotas       []*protocol.Quota
-	initialUsage map[string]usage
+	quotas       []*affectedQuota
+	quotasByPath map[string]*affectedQuota
 	budget       *workBudget
+}
+
+type affectedQuota struct {
+	quota *protocol.Quota
+	// initialUsage precedes the commit, and turnover is the commit's own.
+	initialUsage usage
+	turnover     catalogpb.QuotaTurnover
 }
 
 func (a *affectedQuotas) addOperation(reader state.Reader, operation *protocol.Operation) {
@@ -128,20 +141,21 @@ func (a *affectedQuotas) addPath(reader state.Reader, path string, includesDesce
 }
 
 func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
-	if a.initialUsage == nil {
-		a.initialUsage = map[string]usage{}
+	if a.quotasByPath == nil {
+		a.quotasByPath = map[string]*affectedQuota{}
 	}
-	if _, ok := a.initialUsage[quota.Path]; !ok {
-		a.initialUsage[quota.Path] = measureQuotaUsage(reader, quota)
-		a.quotas = append(a.quotas, quota)
+	if a.quotasByPath[quota.Path] == nil {
+		affected := &affectedQuota{quota: quota, initialUsage: measureQuotaUsage(reader, quota)}
+		a.quotasByPath[quota.Path], a.quotas = affected, append(a.quotas, affected)
 	}
 }
 
 // checkUsage refuses a commit that has both raised a usage and left it above its limit. Only the net change counts,
 // so deletes and renames within a directory pass even when it is over its quota.
 func (a *affectedQuotas) checkUsage(reader state.Reader) error {
-	for _, quota := range a.quotas {
-		if err := checkQuota(reader, quota, a.initialUsage[quota.Path], measureQuotaUsage(reader, quota)); err != nil {
+	for _, affected := range a.quotas {
+		quota := affected.quota
+		if err := checkQuota(reader, quota, affected.initialUsage, measureQuotaUsage(reader, quota)); err != nil {
 			return err
 		}
 	}

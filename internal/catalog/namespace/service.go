@@ -189,6 +189,9 @@ func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettings
 	err := s.options.Database.Read(ctx, func(reader state.Reader) error {
 		current := GetSettings(reader)
 		updated, err := current.Update(request.Assignments)
+		if err == nil && !request.Force {
+			err = checkRetentionChange(reader, updated, maxMeasuredErasureCount)
+		}
 		if err != nil || updated.GracePeriod <= current.GracePeriod && updated.LeaseTTL <= current.LeaseTTL {
 			return err
 		}
@@ -197,7 +200,8 @@ func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettings
 	if err != nil {
 		return nil, err
 	}
-	response, err := setSettingsCommand.Propose(ctx, s.options.Database, request)
+	response, err := setSettingsCommand.Propose(ctx, s.options.Database,
+		&protocol.SetSettingsRequest{Assignments: request.Assignments})
 	if isDuplicate := err == nil && proto.Size(response) == 0; isDuplicate {
 		return s.GetSettings(ctx, nil)
 	}

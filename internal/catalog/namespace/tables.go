@@ -40,6 +40,7 @@ var (
 	changeTasks    = state.NewTable[catalogpb.ChangeRecordTasks](202)
 	changeLogStart = state.NewTable[catalogpb.ChangeLogStart](203) // none
 	changeIndex    = state.NewTable[catalogpb.ChangeIndexRow](205) // bucket, last position of the range
+	quotaTurnover  = state.NewTable[catalogpb.QuotaTurnover](207)  // path
 )
 
 // The queues. Each comment gives the key.

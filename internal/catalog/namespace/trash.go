@@ -43,13 +43,18 @@ func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove, succ
 		if remove != nil {
 			row.Lease, row.RemovedTime = uint64(block.TransactionID(e.transactions[0]).Lease()), e.caller.Time
 		}
-		// Kept bytes count against their author's uploads, so nobody else may add to them.
-		if target.file.Author == e.caller.User {
-			row.KeptBytes = min(remove.GetKeptBytes(), target.file.Root.GetSize())
-		}
+		row.KeptBytes = e.computeKeptBytes(target.file, remove)
 		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
 	}
 	e.trashEntry(target.getLocation(), row, successor)
+}
+
+// computeKeptBytes returns 0 for another user's file, because kept bytes count against their author's uploads.
+func (e *editor) computeKeptBytes(file *protocol.FileInfo, remove *protocol.Remove) uint64 {
+	if file.Author != e.caller.User {
+		return 0
+	}
+	return min(remove.GetKeptBytes(), file.Root.GetSize())
 }
 
 // deleteTrashRow returns the entry that the row held, or nil if there is no row.

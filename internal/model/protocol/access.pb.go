@@ -668,10 +668,13 @@ type Quota struct {
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// If absent, SetQuota removes the quota.
 	LimitBytes *uint64 `protobuf:"varint,2,opt,name=limit_bytes,json=limitBytes,proto3,oneof" json:"limit_bytes,omitempty"`
-	// Filled by ListQuotas only.
-	UsedBytes     uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields are filled by ListQuotas only.
+	UsedBytes uint64 `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// An upper bound on the bytes that only replaced and deleted versions use. Above the limit, no new data is accepted.
+	RetainedBytes      uint64 `protobuf:"varint,4,opt,name=retained_bytes,json=retainedBytes,proto3" json:"retained_bytes,omitempty"`
+	RetainedLimitBytes uint64 `protobuf:"varint,5,opt,name=retained_limit_bytes,json=retainedLimitBytes,proto3" json:"retained_limit_bytes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Quota) Reset() {
@@ -721,6 +724,20 @@ func (x *Quota) GetLimitBytes() uint64 {
 func (x *Quota) GetUsedBytes() uint64 {
 	if x != nil {
 		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetRetainedBytes() uint64 {
+	if x != nil {
+		return x.RetainedBytes
+	}
+	return 0
+}
+
+func (x *Quota) GetRetainedLimitBytes() uint64 {
+	if x != nil {
+		return x.RetainedLimitBytes
 	}
 	return 0
 }
@@ -1067,13 +1084,15 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
 	"\vRestriction\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\x06R\fcredentialId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"p\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc9\x01\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x04H\x00R\n" +
 	"limitBytes\x88\x01\x01\x12\x1d\n" +
 	"\n" +
-	"used_bytes\x18\x03 \x01(\x04R\tusedBytesB\x0e\n" +
+	"used_bytes\x18\x03 \x01(\x04R\tusedBytes\x12%\n" +
+	"\x0eretained_bytes\x18\x04 \x01(\x04R\rretainedBytes\x120\n" +
+	"\x14retained_limit_bytes\x18\x05 \x01(\x04R\x12retainedLimitBytesB\x0e\n" +
 	"\f_limit_bytes\"4\n" +
 	"\tQuotaList\x12'\n" +
 	"\x06quotas\x18\x01 \x03(\v2\x0f.cowstore.QuotaR\x06quotas\"\xaf\x01\n" +

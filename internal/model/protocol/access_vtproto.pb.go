@@ -607,6 +607,16 @@ func (m *Quota) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainedLimitBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedLimitBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.RetainedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedBytes))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.UsedBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UsedBytes))
 		i--
@@ -1125,6 +1135,12 @@ func (m *Quota) SizeVT() (n int) {
 	}
 	if m.UsedBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UsedBytes))
+	}
+	if m.RetainedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedBytes))
+	}
+	if m.RetainedLimitBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedLimitBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2656,6 +2672,44 @@ func (m *Quota) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UsedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedBytes", wireType)
+			}
+			m.RetainedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedLimitBytes", wireType)
+			}
+			m.RetainedLimitBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedLimitBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

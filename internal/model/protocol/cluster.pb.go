@@ -230,7 +230,9 @@ func (x *RouteTable) GetVersion() uint64 {
 type SetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each element has the form NAME=VALUE. They are validated and applied together.
-	Assignments   []string `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	Assignments []string `protobuf:"bytes,1,rep,name=assignments,proto3" json:"assignments,omitempty"`
+	// Accepts a retention that erases history. It is not logged.
+	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -270,6 +272,13 @@ func (x *SetSettingsRequest) GetAssignments() []string {
 		return x.Assignments
 	}
 	return nil
+}
+
+func (x *SetSettingsRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
 }
 
 type Alert struct {
@@ -542,9 +551,10 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x11.cowstore.ReplicaR\x06stores\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\x12%\n" +
 	"\x0eformer_members\x18\x03 \x03(\rR\rformerMembers\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"6\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"L\n" +
 	"\x12SetSettingsRequest\x12 \n" +
-	"\vassignments\x18\x01 \x03(\tR\vassignments\"i\n" +
+	"\vassignments\x18\x01 \x03(\tR\vassignments\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"i\n" +
 	"\x05Alert\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +

@@ -358,7 +358,9 @@ type WriteFile struct {
 	// Sets FileInfo.is_contended.
 	IsContended bool `protobuf:"varint,3,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	// Root.ComputeChecksum of the base as the client read it. A v0.1.0 client sends 0, which is not checked.
-	BaseChecksum  uint64 `protobuf:"fixed64,4,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
+	BaseChecksum uint64 `protobuf:"fixed64,4,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
+	// The size of the blocks that root adds to its base, from feature level 3 on. If absent, the whole file counts.
+	UploadedBytes *uint64 `protobuf:"varint,5,opt,name=uploaded_bytes,json=uploadedBytes,proto3,oneof" json:"uploaded_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +419,13 @@ func (x *WriteFile) GetIsContended() bool {
 func (x *WriteFile) GetBaseChecksum() uint64 {
 	if x != nil {
 		return x.BaseChecksum
+	}
+	return 0
+}
+
+func (x *WriteFile) GetUploadedBytes() uint64 {
+	if x != nil && x.UploadedBytes != nil {
+		return *x.UploadedBytes
 	}
 	return 0
 }
@@ -980,6 +989,7 @@ type MergeRequest struct {
 	AllowsGrowth bool `protobuf:"varint,7,opt,name=allows_growth,json=allowsGrowth,proto3" json:"allows_growth,omitempty"`
 	// As in WriteFile.
 	BaseChecksum  uint64 `protobuf:"fixed64,8,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
+	UploadedBytes uint64 `protobuf:"varint,9,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1066,6 +1076,13 @@ func (x *MergeRequest) GetAllowsGrowth() bool {
 func (x *MergeRequest) GetBaseChecksum() uint64 {
 	if x != nil {
 		return x.BaseChecksum
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetUploadedBytes() uint64 {
+	if x != nil {
+		return x.UploadedBytes
 	}
 	return 0
 }
@@ -1206,12 +1223,14 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\x0eset_attributes\x18\n" +
 	" \x01(\v2\x0f.cowstore.EmptyH\x00R\rsetAttributes\x12-\n" +
 	"\arestore\x18\v \x01(\v2\x11.cowstore.RestoreH\x00R\arestoreB\x06\n" +
-	"\x04kind\"\x9a\x01\n" +
+	"\x04kind\"\xd9\x01\n" +
 	"\tWriteFile\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12!\n" +
 	"\fis_contended\x18\x03 \x01(\bR\visContended\x12#\n" +
-	"\rbase_checksum\x18\x04 \x01(\x06R\fbaseChecksum\"S\n" +
+	"\rbase_checksum\x18\x04 \x01(\x06R\fbaseChecksum\x12*\n" +
+	"\x0euploaded_bytes\x18\x05 \x01(\x04H\x00R\ruploadedBytes\x88\x01\x01B\x11\n" +
+	"\x0f_uploaded_bytes\"S\n" +
 	"\tCloneFile\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +
@@ -1250,7 +1269,7 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointer\"\xa4\x02\n" +
+	"\apointer\x18\x03 \x01(\fR\apointer\"\xcb\x02\n" +
 	"\fMergeRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12!\n" +
@@ -1259,7 +1278,8 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12!\n" +
 	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\x12#\n" +
 	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\x12#\n" +
-	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\"y\n" +
+	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\x12%\n" +
+	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\"y\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +
@@ -1355,6 +1375,7 @@ func file_internal_model_protocol_commits_proto_init() {
 		(*Operation_SetAttributes)(nil),
 		(*Operation_Restore)(nil),
 	}
+	file_internal_model_protocol_commits_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -382,6 +382,11 @@ func (m *WriteFile) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadedBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.UploadedBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.BaseChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseChecksum))
@@ -946,6 +951,11 @@ func (m *MergeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UploadedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadedBytes))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.BaseChecksum != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BaseChecksum))
@@ -1288,6 +1298,9 @@ func (m *WriteFile) SizeVT() (n int) {
 	if m.BaseChecksum != 0 {
 		n += 9
 	}
+	if m.UploadedBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.UploadedBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1515,6 +1528,9 @@ func (m *MergeRequest) SizeVT() (n int) {
 	}
 	if m.BaseChecksum != 0 {
 		n += 9
+	}
+	if m.UploadedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadedBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2399,6 +2415,26 @@ func (m *WriteFile) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedBytes", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.UploadedBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3812,6 +3848,25 @@ func (m *MergeRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BaseChecksum = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadedBytes", wireType)
+			}
+			m.UploadedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

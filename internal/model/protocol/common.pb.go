@@ -227,11 +227,12 @@ type Settings struct {
 	RepairDelay   int64                  `protobuf:"varint,7,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
 	ScrubInterval int64                  `protobuf:"varint,8,opt,name=scrub_interval,json=scrubInterval,proto3" json:"scrub_interval,omitempty"`
 	// These are absent at their defaults, which are therefore part of the stored format.
-	UserMetadataLimit  uint64 `protobuf:"varint,9,opt,name=user_metadata_limit,json=userMetadataLimit,proto3" json:"user_metadata_limit,omitempty"`
-	UserLeaseLimit     uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
-	DirectTransferSize uint64 `protobuf:"varint,11,opt,name=direct_transfer_size,json=directTransferSize,proto3" json:"direct_transfer_size,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	UserMetadataLimit   uint64 `protobuf:"varint,9,opt,name=user_metadata_limit,json=userMetadataLimit,proto3" json:"user_metadata_limit,omitempty"`
+	UserLeaseLimit      uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
+	DirectTransferSize  uint64 `protobuf:"varint,11,opt,name=direct_transfer_size,json=directTransferSize,proto3" json:"direct_transfer_size,omitempty"`
+	RetainedQuotaFactor uint64 `protobuf:"varint,15,opt,name=retained_quota_factor,json=retainedQuotaFactor,proto3" json:"retained_quota_factor,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -337,6 +338,13 @@ func (x *Settings) GetUserLeaseLimit() uint64 {
 func (x *Settings) GetDirectTransferSize() uint64 {
 	if x != nil {
 		return x.DirectTransferSize
+	}
+	return 0
+}
+
+func (x *Settings) GetRetainedQuotaFactor() uint64 {
+	if x != nil {
+		return x.RetainedQuotaFactor
 	}
 	return 0
 }
@@ -482,7 +490,7 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"block_size\x18\x03 \x01(\rR\tblockSize\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\rR\x06height\x12\x16\n" +
 	"\x06fanout\x18\x05 \x01(\rR\x06fanout\x12\x16\n" +
-	"\x06family\x18\x06 \x01(\x04R\x06family\"\xab\x03\n" +
+	"\x06family\x18\x06 \x01(\x04R\x06family\"\xdf\x03\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x01 \x01(\rR\tblockSize\x12%\n" +
@@ -496,7 +504,8 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"\x13user_metadata_limit\x18\t \x01(\x04R\x11userMetadataLimit\x12(\n" +
 	"\x10user_lease_limit\x18\n" +
 	" \x01(\x04R\x0euserLeaseLimit\x120\n" +
-	"\x14direct_transfer_size\x18\v \x01(\x04R\x12directTransferSize\"9\n" +
+	"\x14direct_transfer_size\x18\v \x01(\x04R\x12directTransferSize\x122\n" +
+	"\x15retained_quota_factor\x18\x0f \x01(\x04R\x13retainedQuotaFactor\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x01\n" +

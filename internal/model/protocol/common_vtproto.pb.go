@@ -204,6 +204,11 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RetainedQuotaFactor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedQuotaFactor))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DirectTransferSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectTransferSize))
 		i--
@@ -476,6 +481,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.DirectTransferSize != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectTransferSize))
+	}
+	if m.RetainedQuotaFactor != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedQuotaFactor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1144,6 +1152,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DirectTransferSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedQuotaFactor", wireType)
+			}
+			m.RetainedQuotaFactor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedQuotaFactor |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -280,8 +280,10 @@ type WriteAccess struct {
 	RemainingBytes *uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3,oneof" json:"remaining_bytes,omitempty"`
 	// A limit on metadata would refuse a new entry at the path. Only the grant of a name lock reports it.
 	RefusesNewEntry bool `protobuf:"varint,3,opt,name=refuses_new_entry,json=refusesNewEntry,proto3" json:"refuses_new_entry,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Why a quota refuses all new data at the path, even in place of other data, or empty.
+	UploadRefusal string `protobuf:"bytes,4,opt,name=upload_refusal,json=uploadRefusal,proto3" json:"upload_refusal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteAccess) Reset() {
@@ -333,6 +335,13 @@ func (x *WriteAccess) GetRefusesNewEntry() bool {
 		return x.RefusesNewEntry
 	}
 	return false
+}
+
+func (x *WriteAccess) GetUploadRefusal() string {
+	if x != nil {
+		return x.UploadRefusal
+	}
+	return ""
 }
 
 type ExtendedAttribute struct {
@@ -832,11 +841,12 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12%\n" +
 	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12:\n" +
-	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"\x98\x01\n" +
+	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"\xbf\x01\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01\x12*\n" +
-	"\x11refuses_new_entry\x18\x03 \x01(\bR\x0frefusesNewEntryB\x12\n" +
+	"\x11refuses_new_entry\x18\x03 \x01(\bR\x0frefusesNewEntry\x12%\n" +
+	"\x0eupload_refusal\x18\x04 \x01(\tR\ruploadRefusalB\x12\n" +
 	"\x10_remaining_bytes\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +

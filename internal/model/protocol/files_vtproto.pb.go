@@ -227,6 +227,13 @@ func (m *WriteAccess) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UploadRefusal) > 0 {
+		i -= len(m.UploadRefusal)
+		copy(dAtA[i:], m.UploadRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UploadRefusal)))
+		i--
+		dAtA[i] = 0x22
+	}
 	if m.RefusesNewEntry {
 		i--
 		if m.RefusesNewEntry {
@@ -760,6 +767,10 @@ func (m *WriteAccess) SizeVT() (n int) {
 	}
 	if m.RefusesNewEntry {
 		n += 2
+	}
+	l = len(m.UploadRefusal)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1516,6 +1527,38 @@ func (m *WriteAccess) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefusesNewEntry = bool(v != 0)
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UploadRefusal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,8 +19,9 @@ const (
 	blockSizeName         = "block_size"
 	userMetadataLimitName = "user_metadata_limit"
 	userLeaseLimitName    = "user_lease_limit"
-	// DirectTransferSizeName is a setting of feature level 3.
-	DirectTransferSizeName = "direct_transfer_size"
+	// DirectTransferSizeName and RetainedQuotaFactorName are settings of feature level 3.
+	DirectTransferSizeName  = "direct_transfer_size"
+	RetainedQuotaFactorName = "retained_quota_factor"
 )
 
 type durationField struct {
@@ -48,7 +49,8 @@ func (s Settings) List() []Assignment {
 	}
 	return append(assignments, Assignment{userMetadataLimitName, formatExactSize(s.UserMetadataLimit)},
 		Assignment{userLeaseLimitName, strconv.FormatUint(s.UserLeaseLimit, 10)},
-		Assignment{DirectTransferSizeName, formatExactSize(uint64(s.DirectTransferSize))})
+		Assignment{DirectTransferSizeName, formatExactSize(uint64(s.DirectTransferSize))},
+		Assignment{RetainedQuotaFactorName, strconv.FormatUint(s.RetainedQuotaFactor, 10)})
 }
 
 func formatExactSize(size uint64) string {
@@ -142,6 +144,13 @@ func (s *Settings) setValue(name, value string) error {
 		size, err := units.ParseSize(value)
 		s.UserMetadataLimit = uint64(size)
 		return err
+	case RetainedQuotaFactorName:
+		factor, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32)
+		if err != nil || factor == 0 {
+			return errcode.InvalidArgument.Errorf("%q is not a whole number above 0, such as 5", value)
+		}
+		s.RetainedQuotaFactor = factor
+		return nil
 	case userLeaseLimitName:
 		count, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32)
 		if err != nil {
@@ -162,6 +171,6 @@ func (s *Settings) setValue(name, value string) error {
 		}
 		names = append(names, field.name)
 	}
-	names = append(names, userMetadataLimitName, userLeaseLimitName, DirectTransferSizeName)
+	names = append(names, userMetadataLimitName, userLeaseLimitName, DirectTransferSizeName, RetainedQuotaFactorName)
 	return errcode.InvalidArgument.Errorf("unknown name, expected one of %s", strings.Join(names, ", "))
 }

@@ -20,8 +20,9 @@ const (
 	// maximumDuration keeps sums of settings far from overflow.
 	maximumDuration = 20 * 365 * 24 * time.Hour
 
-	defaultUserMetadataLimit = 64 << 30
-	defaultUserLeaseLimit    = 100_000
+	defaultUserMetadataLimit   = 64 << 30
+	defaultUserLeaseLimit      = 100_000
+	defaultRetainedQuotaFactor = 5
 	// At defaultDirectTransferSize, a proxy's hop takes about as much CPU time as a handshake.
 	defaultDirectTransferSize = 512 << 10
 	// MaxDirectTransferSize bounds the data of one request to a proxy.
@@ -42,7 +43,8 @@ type Settings struct {
 	UserMetadataLimit uint64
 	UserLeaseLimit    uint64
 
-	DirectTransferSize int
+	DirectTransferSize  int
+	RetainedQuotaFactor uint64
 }
 
 // Default returns the settings of a production cluster.
@@ -60,7 +62,8 @@ func Default() Settings {
 		UserMetadataLimit: defaultUserMetadataLimit,
 		UserLeaseLimit:    defaultUserLeaseLimit,
 
-		DirectTransferSize: defaultDirectTransferSize,
+		DirectTransferSize:  defaultDirectTransferSize,
+		RetainedQuotaFactor: defaultRetainedQuotaFactor,
 	}
 }
 
@@ -79,7 +82,8 @@ func Decode(message *protocol.Settings) Settings {
 		UserMetadataLimit: cmp.Or(message.GetUserMetadataLimit(), defaultUserMetadataLimit),
 		UserLeaseLimit:    cmp.Or(message.GetUserLeaseLimit(), defaultUserLeaseLimit),
 
-		DirectTransferSize: int(cmp.Or(message.GetDirectTransferSize(), defaultDirectTransferSize)),
+		DirectTransferSize:  int(cmp.Or(message.GetDirectTransferSize(), defaultDirectTransferSize)),
+		RetainedQuotaFactor: cmp.Or(message.GetRetainedQuotaFactor(), defaultRetainedQuotaFactor),
 	}
 }
 
@@ -98,7 +102,8 @@ func (s Settings) Encode() *protocol.Settings {
 		UserMetadataLimit: omitDefault(s.UserMetadataLimit, defaultUserMetadataLimit),
 		UserLeaseLimit:    omitDefault(s.UserLeaseLimit, defaultUserLeaseLimit),
 
-		DirectTransferSize: omitDefault(uint64(s.DirectTransferSize), defaultDirectTransferSize),
+		DirectTransferSize:  omitDefault(uint64(s.DirectTransferSize), defaultDirectTransferSize),
+		RetainedQuotaFactor: omitDefault(s.RetainedQuotaFactor, defaultRetainedQuotaFactor),
 	}
 }
 

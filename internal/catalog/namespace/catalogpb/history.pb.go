@@ -39,6 +39,8 @@ type ChangeRecord struct {
 	DeletedEntries [][]byte `protobuf:"bytes,7,rep,name=deleted_entries,json=deletedEntries,proto3" json:"deleted_entries,omitempty"`
 	// Charged to user's metadata until the record is purged.
 	MetadataBytes uint64 `protobuf:"varint,8,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	// Included in the sums of these quotas until the record is purged.
+	Turnover []*QuotaTurnover `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
 	// The leader's clock, if it was far behind time.
 	ClockTime     int64              `protobuf:"fixed64,14,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
 	Changes       []*protocol.Change `protobuf:"bytes,15,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -132,6 +134,13 @@ func (x *ChangeRecord) GetMetadataBytes() uint64 {
 	return 0
 }
 
+func (x *ChangeRecord) GetTurnover() []*QuotaTurnover {
+	if x != nil {
+		return x.Turnover
+	}
+	return nil
+}
+
 func (x *ChangeRecord) GetClockTime() int64 {
 	if x != nil {
 		return x.ClockTime
@@ -157,6 +166,7 @@ type ChangeRecordTasks struct {
 	SupersededVersions []uint64               `protobuf:"varint,6,rep,packed,name=superseded_versions,json=supersededVersions,proto3" json:"superseded_versions,omitempty"`
 	DeletedEntries     [][]byte               `protobuf:"bytes,7,rep,name=deleted_entries,json=deletedEntries,proto3" json:"deleted_entries,omitempty"`
 	MetadataBytes      uint64                 `protobuf:"varint,8,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	Turnover           []*QuotaTurnover       `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -247,6 +257,77 @@ func (x *ChangeRecordTasks) GetMetadataBytes() uint64 {
 	return 0
 }
 
+func (x *ChangeRecordTasks) GetTurnover() []*QuotaTurnover {
+	if x != nil {
+		return x.Turnover
+	}
+	return nil
+}
+
+// QuotaTurnover sums what commits have done below the path of a quota.
+type QuotaTurnover struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent in the table, where it is the key.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// Uploaded, or moved there from elsewhere.
+	ArrivedBytes uint64 `protobuf:"varint,2,opt,name=arrived_bytes,json=arrivedBytes,proto3" json:"arrived_bytes,omitempty"`
+	// Overwritten, truncated or deleted.
+	DisplacedBytes uint64 `protobuf:"varint,3,opt,name=displaced_bytes,json=displacedBytes,proto3" json:"displaced_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *QuotaTurnover) Reset() {
+	*x = QuotaTurnover{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QuotaTurnover) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QuotaTurnover) ProtoMessage() {}
+
+func (x *QuotaTurnover) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QuotaTurnover.ProtoReflect.Descriptor instead.
+func (*QuotaTurnover) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *QuotaTurnover) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *QuotaTurnover) GetArrivedBytes() uint64 {
+	if x != nil {
+		return x.ArrivedBytes
+	}
+	return 0
+}
+
+func (x *QuotaTurnover) GetDisplacedBytes() uint64 {
+	if x != nil {
+		return x.DisplacedBytes
+	}
+	return 0
+}
+
 // ChangeLogStart describes the last record that was purged.
 type ChangeLogStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -258,7 +339,7 @@ type ChangeLogStart struct {
 
 func (x *ChangeLogStart) Reset() {
 	*x = ChangeLogStart{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -270,7 +351,7 @@ func (x *ChangeLogStart) String() string {
 func (*ChangeLogStart) ProtoMessage() {}
 
 func (x *ChangeLogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -283,7 +364,7 @@ func (x *ChangeLogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLogStart.ProtoReflect.Descriptor instead.
 func (*ChangeLogStart) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangeLogStart) GetPosition() uint64 {
@@ -318,7 +399,7 @@ type ChangeIndexRow struct {
 
 func (x *ChangeIndexRow) Reset() {
 	*x = ChangeIndexRow{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -330,7 +411,7 @@ func (x *ChangeIndexRow) String() string {
 func (*ChangeIndexRow) ProtoMessage() {}
 
 func (x *ChangeIndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -343,7 +424,7 @@ func (x *ChangeIndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeIndexRow.ProtoReflect.Descriptor instead.
 func (*ChangeIndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeIndexRow) GetBucket() uint32 {
@@ -394,7 +475,7 @@ type IndexChanges struct {
 
 func (x *IndexChanges) Reset() {
 	*x = IndexChanges{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +487,7 @@ func (x *IndexChanges) String() string {
 func (*IndexChanges) ProtoMessage() {}
 
 func (x *IndexChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +500,7 @@ func (x *IndexChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexChanges.ProtoReflect.Descriptor instead.
 func (*IndexChanges) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexChanges) GetIndexedPosition() uint64 {
@@ -447,7 +528,7 @@ var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDes
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\n" +
-	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xe6\x02\n" +
+	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xa3\x03\n" +
 	"\fChangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -456,10 +537,11 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0fended_locations\x18\x05 \x03(\x04R\x0eendedLocations\x12/\n" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
-	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12\x1d\n" +
+	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12\x1d\n" +
 	"\n" +
 	"clock_time\x18\x0e \x01(\x10R\tclockTime\x12*\n" +
-	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\"\xa0\x02\n" +
+	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\"\xdd\x02\n" +
 	"\x11ChangeRecordTasks\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -468,7 +550,12 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0fended_locations\x18\x05 \x03(\x04R\x0eendedLocations\x12/\n" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
-	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\"@\n" +
+	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"q\n" +
+	"\rQuotaTurnover\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
+	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
+	"\x0fdisplaced_bytes\x18\x03 \x01(\x04R\x0edisplacedBytes\"@\n" +
 	"\x0eChangeLogStart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\"\xa2\x01\n" +
@@ -495,23 +582,26 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeRecord)(nil),      // 0: cowstore.catalog.ChangeRecord
 	(*ChangeRecordTasks)(nil), // 1: cowstore.catalog.ChangeRecordTasks
-	(*ChangeLogStart)(nil),    // 2: cowstore.catalog.ChangeLogStart
-	(*ChangeIndexRow)(nil),    // 3: cowstore.catalog.ChangeIndexRow
-	(*IndexChanges)(nil),      // 4: cowstore.catalog.IndexChanges
-	(*protocol.Change)(nil),   // 5: cowstore.Change
+	(*QuotaTurnover)(nil),     // 2: cowstore.catalog.QuotaTurnover
+	(*ChangeLogStart)(nil),    // 3: cowstore.catalog.ChangeLogStart
+	(*ChangeIndexRow)(nil),    // 4: cowstore.catalog.ChangeIndexRow
+	(*IndexChanges)(nil),      // 5: cowstore.catalog.IndexChanges
+	(*protocol.Change)(nil),   // 6: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
-	5, // 0: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
-	3, // 1: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	2, // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	6, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	2, // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	4, // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -525,7 +615,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
