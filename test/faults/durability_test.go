@@ -53,12 +53,14 @@ func TestVersionsSurviveAnEmptyAndThenAnOldDiskInEachNode(t *testing.T) {
 
 // This is too short for every kind of fault and every race to occur; the run command requires the races.
 func TestRandomFaults(t *testing.T) {
-	runScenario(t, newTestOptions(4), func(s *scenario) {
-		counts, err := s.RunSchedule(s.ctx, nemesis.Schedule{
-			Seed: 1, Duration: 25 * time.Second, Kinds: nemesis.ListKinds(), ScrubTime: scrubInterval,
-			Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
-		})
-		s.NoError(err)
-		s.NotEmpty(counts)
+	runScenario(t, newTestOptions(4), func(s *scenario) { s.runRandomFaults(nemesis.ListKinds()) })
+}
+
+func (s *scenario) runRandomFaults(kinds []string) {
+	counts, err := s.RunSchedule(s.ctx, nemesis.Schedule{
+		Seed: 1, Duration: 25 * time.Second, Kinds: kinds, ScrubTime: scrubInterval,
+		Logger: slog.New(slog.NewTextHandler(s.output, nil)),
 	})
+	s.NoError(err)
+	s.NotEmpty(counts)
 }

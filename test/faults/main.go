@@ -24,7 +24,8 @@ func main() {
 	root := &cobra.Command{Use: "faults", Short: "Test cowstore's promises on real processes", SilenceUsage: true}
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.AddCommand(newRunCommand(), newMeasureCommand(), newRecordCommand(), newCheckCommand(), newPrintCommand(),
-		newPermanentCommand(), newNodeCommand(devcluster.RoleCatalog), newNodeCommand(devcluster.RoleBlockServer))
+		newPermanentCommand(), newNodeCommand(devcluster.RoleCatalog), newNodeCommand(devcluster.RoleBlockServer),
+		newNodeCommand(devcluster.RoleProxy))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process at once.
 	context.AfterFunc(ctx, stop)

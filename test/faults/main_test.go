@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"io"
 	"os"
 	"testing"
 	"time"
@@ -42,7 +43,7 @@ func TestMain(m *testing.M) {
 func newTestOptions(blockServerCount int) nemesis.Options {
 	options := newClusterOptions("epoch_interval=100ms", "retention=500ms", "grace_period=200ms", "cycle_interval=1s",
 		"lease_ttl="+testLeaseTTL.String())
-	options.BlockServerCount = blockServerCount
+	options.BlockServerCount, options.ProxyCount = blockServerCount, 0
 	return options
 }
 
@@ -52,6 +53,7 @@ type scenario struct {
 	*require.Assertions
 	ctx    context.Context
 	client *cowstore.Client
+	output io.Writer
 }
 
 // runScenario runs script under load. The cluster must then repair itself, the record must keep every promise, and no
@@ -68,7 +70,7 @@ func runScenario(t *testing.T, cluster nemesis.Options, script func(*scenario)) 
 		},
 	}
 	report, err := harness.Run(t.Context(), options, func(ctx context.Context, started *nemesis.Cluster) error {
-		s := &scenario{Cluster: started, Assertions: require.New(t), ctx: ctx}
+		s := &scenario{Cluster: started, Assertions: require.New(t), ctx: ctx, output: t.Output()}
 		s.client = s.dialClient(testTimeout)
 		defer s.client.Close()
 		s.putFile("initial")

@@ -30,7 +30,7 @@ const (
 
 func newClusterOptions(assignments ...string) nemesis.Options {
 	return nemesis.Options{Options: devcluster.Options{
-		CatalogCount: 3, BlockServerCount: 5, Capacity: storeCapacity,
+		CatalogCount: 3, BlockServerCount: 5, ProxyCount: 2, Capacity: storeCapacity,
 		Settings: append([]string{
 			"block_size=64KiB", "epoch_interval=500ms", "retention=2s", "grace_period=2s", "cycle_interval=2s",
 			"lease_ttl=" + leaseTTL.String(), "repair_delay=" + leaseTTL.String(), "scrub_interval=" + scrubInterval.String(),
@@ -76,6 +76,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringSliceVar(&run.schedule.Kinds, "faults", nemesis.ListKinds(), "kinds of fault")
 	flags.IntVar(&run.Cluster.CatalogCount, "catalogs", run.Cluster.CatalogCount, "catalog replicas")
 	flags.IntVar(&run.Cluster.BlockServerCount, "block-servers", run.Cluster.BlockServerCount, "initial block servers")
+	flags.IntVar(&run.Cluster.ProxyCount, "proxies", run.Cluster.ProxyCount, "proxies")
 	flags.Int64Var(&run.Cluster.Capacity, "capacity", storeCapacity, "`BYTES` that each block server may allocate")
 	flags.IntVar(&run.RecorderCount, "recorders", 2, "client processes")
 	flags.Float64Var(&run.rate, "rate", 20, "publishes per second of each recorder")

@@ -6,6 +6,8 @@ record=$1 duration=$2; faults=("${@:3}"); mkdir -p "$record"; mtu=9000; export T
 [ $# -gt 2 ] || faults=(kill_node kill_node pause_node pause_node isolate_node cut_one_way cut_link cut_node_power cut_site_power kill_all_nodes
   kill_client pause_client isolate_client end_lease empty_disk restore_old_disk lose_minority_disks change_membership drain_server
   stop_server_past_repair_delay replace_server)
+: "${PROXY_COUNT:=2}"
+[ $# -gt 2 ] || ((PROXY_COUNT == 0)) || faults+=(kill_proxies kill_proxies kill_proxies_of_held_commits pause_proxies isolate_proxies cut_proxy_power replace_proxy)
 draw_word() { shuf -n "${count:-1}" -e "$@"; }
 sleep_randomly() { sleep "$((RANDOM % $1)).$((RANDOM % 10))"; }
 find_leader() { run_cli status --json --timeout 2s 2> /dev/null | jq -er '.leader | select(. != "")' || draw_word $catalogs; }
@@ -18,13 +20,13 @@ kill_node() { local node=${1:-$(draw_node)}; log_fault $node; kill_processes $no
 pause_node() { local node=$(draw_node); log_fault $node; kill -STOP ${process_ids[$node]}; sleep_randomly 4; kill -CONT ${process_ids[$node]}; }
 isolate_node() { local node=$(draw_node); log_fault $node; drop_between $(get_ip $node) $(draw_word $all_hosts $all_catalogs $all_catalogs); sleep_randomly 5; heal_network; }
 cut_one_way() {
-  local pair=($(count=2 draw_word $(get_ip $(draw_node)) $(draw_word $all_hosts $all_catalogs $all_workstations $all_servers)))
+  local pair=($(count=2 draw_word $(get_ip $(draw_node)) $(draw_word $all_hosts $all_catalogs $all_workstations $all_servers ${proxies:+$all_proxies})))
   log_fault "${pair[@]}"; drop_packets ip saddr ${pair[0]} ip daddr ${pair[1]}; sleep_randomly 5; heal_network
 }
 cut_link() { log_fault; drop_between $(get_ip $(find_leader)) $(get_ip $(draw_word $catalogs)); sleep_randomly 3; kill_node; heal_network; }
 cut_node_power() { local node=$(draw_node); log_fault $node; cut_power $node; sleep_randomly 2; start_nodes $node; }
-cut_site_power() { local nodes=$(draw_word "$(echo $catalogs)" "$(echo $servers)" "$(echo $catalogs $servers)"); log_fault $nodes; cut_power $nodes; start_nodes $nodes; sleep 3; }
-kill_all_nodes() { log_fault; kill_processes $catalogs $servers; start_nodes $catalogs $servers; sleep 2; }
+cut_site_power() { local nodes=$(draw_word "$(echo $catalogs)" "$(echo $servers)" "$(echo $catalogs $servers $proxies)"); log_fault $nodes; cut_power $nodes; start_nodes $nodes; sleep 3; }
+kill_all_nodes() { log_fault; kill_processes $catalogs $servers $proxies; start_nodes $catalogs $servers $proxies; sleep 2; }
 kill_client() { local client=$(draw_word w2 w3 w4); log_fault $client; kill_processes $client; start_client $client; }
 pause_client() { local pid=${process_ids[$(draw_word w2 w3 w4)]}; log_fault $pid; kill -STOP $pid; { sleep_randomly 16; kill -CONT $pid; } 2> /dev/null & }
 isolate_client() { local client=$(draw_word w2 w3 w4); log_fault ${process_ids[$client]}; ip link set port-$client nomaster; { sleep_randomly 14; ip link set port-$client master switch; } & }
@@ -77,15 +79,40 @@ replace_server() {
   run_on w1 timeout 90 cowstore server drain $node && run_cli server remove $node || { run_cli server drain $node --cancel; return; }
   kill_processes $node; servers=$(tr ' ' '\n' <<< $servers | grep -vx $node)
 } >> "$record/faults.log" 2>&1
+last_proxy=0 proxies=
+add_proxy() {
+  local name=p$((++last_proxy)); add_host $name
+  cowstore init proxy $name --dir cluster --address $(get_ip $name):7420 --rack rack-$last_proxy > /dev/null
+  create_node_disks $name; start_nodes $name; proxies+=" $name"
+}
+add_proxies() { local index; for ((index = 0; index < PROXY_COUNT; index++)); do add_proxy; done; }
+draw_proxies() { count=$((1 + RANDOM % 2 * PROXY_COUNT)) draw_word $proxies; } # One, all, or none before an upgrade is finalized.
+signal_processes() { local name; for name in "${@:2}"; do kill -$1 ${process_ids[$name]}; done; }
+kill_proxies() { local nodes=$(draw_proxies); log_fault $nodes; kill_processes $nodes; sleep_randomly 4; start_nodes $nodes; }
+kill_proxies_of_held_commits() { # The catalog executes commits whose answers never reach the proxies, which then die.
+  local nodes=$(draw_proxies); log_fault $nodes; drop_packets ip saddr $all_catalogs ip daddr $all_proxies; sleep 0.$((1 + RANDOM % 9))
+  kill_processes $nodes; heal_network; $(draw_word kill_node inject_nothing); start_nodes $nodes
+}
+pause_proxies() { local nodes=$(draw_proxies); log_fault $nodes; signal_processes STOP $nodes; sleep_randomly 9; signal_processes CONT $nodes; }
+isolate_proxies() {
+  local node peers=$(draw_word $all_hosts $all_catalogs $(get_ip $(find_leader)) $all_servers $all_workstations) nodes=$(draw_proxies); log_fault $peers $nodes
+  for node in $nodes; do drop_between $(get_ip $node) $peers; done; sleep_randomly 6; heal_network
+}
+cut_proxy_power() { local nodes=$(draw_proxies); [ -n "$nodes" ] || return; log_fault $nodes; cut_power $nodes; sleep_randomly 3; start_nodes $nodes; }
+replace_proxy() { # The removed proxy keeps running until it notices.
+  local node=$(draw_word $proxies); [ -n "$node" ] && is_healthy || return; log_fault $node
+  run_cli proxy remove $node || run_cli proxy remove $node; sleep_randomly 3
+  kill_processes $node; proxies=$(tr ' ' '\n' <<< $proxies | grep -vx $node); add_proxy
+} >> "$record/faults.log" 2>&1
 finalize_upgrade() { log_fault; run_cli upgrade finalize --timeout 60s >> "$record/faults.log" 2>&1 || echo "VIOLATION: upgrade finalize failed"; }
 report_exited_nodes() {
-  local name; for name in $catalogs $servers w2 w3 w4; do
+  local name; for name in $catalogs $servers $proxies w2 w3 w4; do
     kill -0 ${process_ids[$name]} 2> /dev/null || { echo "VIOLATION O7: $name has exited"; tail -5 $name.log; [[ $name = w* ]] && start_client $name || start_nodes $name; }
   done
 }
 inject_faults() { local deadline=$((SECONDS + $1)); while ((SECONDS < deadline)); do sleep_randomly 3; $(draw_word "${faults[@]}"); report_exited_nodes; $after_fault; done; }
 run_fault_schedule() { # With INIT_BINARY, the first half runs at that release's feature level.
-  if [ -z "$INIT_BINARY" ]; then inject_faults $duration; else inject_faults $((duration / 2)); is_healthy 90s; finalize_upgrade; inject_faults $((duration / 2)); fi
+  if [ -z "$INIT_BINARY" ]; then inject_faults $duration; else inject_faults $((duration / 2)); is_healthy 90s; finalize_upgrade; add_proxies; inject_faults $((duration / 2)); fi
 }
 
 : "${RETENTION:=3}"
@@ -93,7 +120,8 @@ start_cluster() {
   local name
   block_size=$BLOCK_SIZE server_count=${server_count:-4} create_cluster --set epoch_interval=200ms --set lease_ttl=${LEASE_TTL:-6}s --set retention=${RETENTION}s \
     --set grace_period=${GRACE_PERIOD:-400ms} --set cycle_interval=1s --set repair_delay=${REPAIR_DELAY:-4s}
-  add_host w3; add_host w4; create_node_disks $catalogs $servers; start_nodes $catalogs $servers; sleep 2; wait_until_healthy
+  add_host w3; add_host w4; create_node_disks $catalogs $servers; start_nodes $catalogs $servers
+  [ -n "$INIT_BINARY" ] || add_proxies; sleep 2; wait_until_healthy
   cp cluster/admin.toml w2.toml; for name in w3 w4; do run_cli user add $name --output $name.toml --dir cluster; run_cli grant $name write /; done > /dev/null
 }
 verify_data() {

@@ -20,7 +20,20 @@ var faultDuration = flag.Duration("duration", 25*time.Second, "how long to injec
 
 func TestMain(m *testing.M) { clustertest.Main(m) }
 
-func TestRecordUnderFaultsKeepsThePromises(t *testing.T) {
+func TestRecordUnderFaultsKeepsThePromises(t *testing.T) { checkRecord(t) }
+
+func TestRecordWithoutProxiesKeepsThePromises(t *testing.T) {
+	t.Setenv("PROXY_COUNT", "0")
+	checkRecord(t)
+}
+
+func TestRecordUnderFaultsOfProxiesKeepsThePromises(t *testing.T) {
+	checkRecord(t, "kill_proxies_of_held_commits", "kill_proxies", "pause_proxies", "isolate_proxies",
+		"cut_proxy_power", "replace_proxy")
+}
+
+// checkRecord runs the named faults, or all.
+func checkRecord(t *testing.T, faults ...string) {
 	if os.Geteuid() != 0 {
 		t.Skip("network namespaces and loop devices require root")
 	}
@@ -39,7 +52,9 @@ func TestRecordUnderFaultsKeepsThePromises(t *testing.T) {
 	runProgram("go", "build", "-buildvcs=false", "-o", checkerPath, ".")
 	seconds := int(faultDuration.Seconds())
 	require.Contains(t,
-		runProgram("timeout", fmt.Sprint(seconds+600), "./run_faults.sh", recordDirectory, fmt.Sprint(seconds)),
+		runProgram(append([]string{
+			"timeout", fmt.Sprint(seconds + 600), "./run_faults.sh", recordDirectory, fmt.Sprint(seconds),
+		}, faults...)...),
 		"run complete")
 	require.Regexp(t, `\d{3,} events, 0 violations`, runProgram(checkerPath, "check", recordDirectory))
 }

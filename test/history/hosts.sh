@@ -1,6 +1,6 @@
 # shellcheck disable=SC2034,SC2046,SC2183 # faults.sh sources this file, and addresses are split into words on purpose.
 # The script runs in new network, mount and PID namespaces, so its links, mounts and processes end with it.
-# Each host has its own network namespace on one bridge: cN is a catalog replica, bN a block server, wN a workstation.
+# Each host has its own network namespace on one bridge: cN is a catalog replica, bN a block server, pN a proxy, wN a workstation.
 if [ -z "$work_directory" ]; then
   work_directory=$(mktemp -d); export work_directory; trap 'rm -rf --one-file-system "$work_directory"' EXIT
   unshare --net --mount --pid --fork --kill-child --mount-proc bash "$(realpath "$0")" "$@"; exit
@@ -12,7 +12,7 @@ ip link add name switch up type bridge
 nft add table bridge faults; nft add chain bridge faults forward '{ type filter hook forward priority 0; }'
 declare -A process_ids
 
-get_ip() { case $1 in c*) echo "198.18.0.${1#c}";; b*) echo "198.18.1.${1#b}";; w*) echo "198.18.2.${1#w}";; esac; }
+get_ip() { case $1 in c*) echo "198.18.0.${1#c}";; b*) echo "198.18.1.${1#b}";; w*) echo "198.18.2.${1#w}";; p*) echo "198.18.3.${1#p}";; esac; }
 add_host() { # gso_max_segs=1 makes the bridge see single packets.
   ip netns add "$1"; ip link add name "port-$1" mtu "${mtu:-1500}" up master switch type veth peer name eth0 netns "$1"
   ip -n "$1" address add "$(get_ip "$1")/16" dev eth0
@@ -28,7 +28,7 @@ start_on() { # Usage: start_on HOST NAME COMMAND... Appends the output to NAME.l
 start_nodes() {
   local name role
   for name; do
-    [[ $name = c* ]] && role=catalog || role=block-server
+    case $name in c*) role=catalog;; p*) role=proxy;; *) role=block-server;; esac
     start_on "$name" "$name" cowstore $role run --config "cluster/$name/node.toml"
   done
 }
@@ -52,4 +52,4 @@ drop_between() { # Usage: drop_between ADDRESSES ADDRESSES [MATCH...]
   drop_packets ip saddr "$1" ip daddr "$2" "${@:3}"; drop_packets ip saddr "$2" ip daddr "$1" "${@:3}"
 }
 heal_network() { nft flush chain bridge faults forward; }
-all_hosts=198.18.0.0/16 all_catalogs=198.18.0.0/24 all_servers=198.18.1.0/24 all_workstations=198.18.2.0/24
+all_hosts=198.18.0.0/16 all_catalogs=198.18.0.0/24 all_servers=198.18.1.0/24 all_workstations=198.18.2.0/24 all_proxies=198.18.3.0/24

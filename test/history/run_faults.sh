@@ -25,7 +25,7 @@ run_on w1 cowstore-history setup "$record"
 [ "${BULK_WRITES:-0}" = 0 ] || start_on w1 bulk cowstore-history bulk "$record"
 for client in w2 w3 w4; do start_client $client; done; start_on w1 cli cowstore-history cli "$record"
 run_fault_schedule
-for name in $catalogs; do run_on $name curl -s 127.0.0.1:9400/metrics > "$record/$name.metrics"; done
+for name in $catalogs $proxies; do run_on $name curl -s 127.0.0.1:9400/metrics > "$record/$name.metrics"; done
 client_ids=$(for name in w2 w3 w4 cli idle bulk; do echo ${process_ids[$name]}; done); kill -CONT $client_ids; kill $client_ids
 is_healthy 90s || echo "VIOLATION O7: not healthy 90 s after the last fault"; wait $client_ids
 run_on w1 cowstore-history final "$record"

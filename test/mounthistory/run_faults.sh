@@ -21,7 +21,7 @@ after_fault=restart_exited_workers
 
 cut_responses() {
   local client=$(draw_word w2 w3 w4); log_fault $client
-  drop_packets ip saddr $(draw_word $all_catalogs $all_catalogs $all_servers) ip daddr $(get_ip $client); sleep_randomly 9; heal_network
+  drop_packets ip saddr $(draw_word $all_catalogs $all_catalogs $all_servers ${proxies:+$all_proxies $all_proxies}) ip daddr $(get_ip $client); sleep_randomly 9; heal_network
 }
 pause_followers() {
   local leader=$(find_leader) node pids=(); for node in $catalogs; do [ $node = $leader ] || pids+=("${process_ids[$node]}"); done

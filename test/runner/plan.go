@@ -31,8 +31,8 @@ type shardPolicy struct {
 func getShardPolicy(directory string) shardPolicy {
 	switch {
 	case directory == "./test/history":
-		// Its 13 hosts run under load, with timeouts of seconds.
-		return shardPolicy{0, 8, rankWideTest}
+		// A dozen hosts run under load, with timeouts of seconds.
+		return shardPolicy{1, 6, rankWideTest}
 	case directory == "./test/upgrade":
 		// Its tests share the builds of earlier releases.
 		return shardPolicy{0, 4, rankWideTest}

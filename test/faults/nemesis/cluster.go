@@ -88,7 +88,7 @@ func (c *Cluster) registerNodes(nodes ...devcluster.Node) error {
 	return c.updateConditions(func() {
 		for _, node := range nodes {
 			c.namesByRole[node.Role] = append(c.namesByRole[node.Role], node.Name)
-			if node.Role == devcluster.RoleCatalog || !c.options.HasDirectBlockTraffic {
+			if node.Role != devcluster.RoleBlockServer || !c.options.HasDirectBlockTraffic {
 				c.conditions.NamesByAddress[node.Address] = node.Name
 			}
 		}

@@ -33,6 +33,19 @@ func (f Fault) RunFor(ctx context.Context, cluster *Cluster, target string, dura
 	return f.RunDuring(ctx, cluster, target, func() error { return Sleep(ctx, duration) })
 }
 
+// ApplyToRole returns the fault for every process of role at once. That ignores its target.
+func (f Fault) ApplyToRole(role string) Fault {
+	repeatStep := func(step func(context.Context, *Cluster, string) error) func(context.Context, *Cluster, string) error {
+		return func(ctx context.Context, c *Cluster, _ string) (err error) {
+			for _, name := range c.ListNames(role) {
+				err = errors.Join(err, step(ctx, c, name))
+			}
+			return err
+		}
+	}
+	return Fault{repeatStep(f.Begin), repeatStep(f.End)}
+}
+
 // NewCrash returns a SIGKILL after which damage, if it is not nil, is applied.
 func NewCrash(damage Damage) Fault {
 	return Fault{
@@ -43,7 +56,7 @@ func NewCrash(damage Damage) Fault {
 
 // NewClusterCrash is NewCrash for all nodes at once. It ignores its target.
 func NewClusterCrash(damage Damage) Fault {
-	listNodes := func(c *Cluster) []string { return c.ListNames(devcluster.RoleCatalog, devcluster.RoleBlockServer) }
+	listNodes := func(c *Cluster) []string { return c.ListNames(nodes...) }
 	return Fault{
 		Begin: func(ctx context.Context, c *Cluster, _ string) error {
 			return c.KillNodes(ctx, damage, listNodes(c)...)
@@ -165,7 +178,7 @@ func newStateChange(state protocol.ServerState) func(context.Context, *Cluster, 
 	}
 }
 
-// A commit is in flight for about a millisecond, so an abrupt fault rarely interrupts one. The next two faults first
+// A commit is in flight for about a millisecond, so an abrupt fault rarely interrupts one. The next faults first
 // slow commits down for slowdownTime.
 const (
 	slowdownTime  = time.Second
@@ -183,11 +196,20 @@ var StalledCatalog = Fault{
 	End: NewCatalogCondition(inject.Process{}).End,
 }
 
-// DelayedPartition cuts a process off from the catalog while its requests and their responses are in transit.
+// DelayedCrash kills a process while its requests and their responses are in transit.
+var DelayedCrash = Fault{
+	Begin: func(ctx context.Context, c *Cluster, target string) error {
+		return errors.Join(c.SetConditions(inject.Process{NetworkDelay: slowdownDelay}, target), Sleep(ctx, slowdownTime),
+			c.KillNodes(ctx, nil, target), clearConditions(ctx, c, target))
+	},
+	End: NewCrash(nil).End,
+}
+
+// DelayedPartition instead cuts the process off from the catalog and the proxies.
 var DelayedPartition = Fault{
 	Begin: func(ctx context.Context, c *Cluster, target string) error {
 		return errors.Join(c.SetConditions(inject.Process{NetworkDelay: slowdownDelay}, target), Sleep(ctx, slowdownTime),
-			NewPartition(c.ListNames(devcluster.RoleCatalog)).Begin(ctx, c, target))
+			NewPartition(c.ListNames(devcluster.RoleCatalog, devcluster.RoleProxy)).Begin(ctx, c, target))
 	},
 	End: clearConditions,
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	dto "github.com/prometheus/client_model/go"
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
@@ -109,37 +110,54 @@ func (c *Cluster) MeasureStores(names ...string) (totalBytes int64, err error) {
 
 // SumMetric adds up a gauge or a counter over its labels and over the named nodes.
 func (c *Cluster) SumMetric(ctx context.Context, metric string, names ...string) (sum float64, err error) {
+	return c.sumSamples(ctx, metric, names, func(sample *dto.Metric) float64 {
+		return sample.GetGauge().GetValue() + sample.GetCounter().GetValue()
+	})
+}
+
+// CountRequests counts the requests of a method that the named nodes have answered since they started.
+func (c *Cluster) CountRequests(ctx context.Context, method string, names ...string) (float64, error) {
+	return c.sumSamples(ctx, "cowstore_request_duration_seconds", names, func(sample *dto.Metric) float64 {
+		if !slices.ContainsFunc(sample.Label, func(label *dto.LabelPair) bool { return label.GetValue() == method }) {
+			return 0
+		}
+		return float64(sample.GetHistogram().GetSampleCount())
+	})
+}
+
+func (c *Cluster) sumSamples(
+	ctx context.Context, metric string, names []string, getValue func(*dto.Metric) float64,
+) (sum float64, err error) {
 	for _, name := range names {
 		node, err := c.nodes.GetNode(name)
 		if err != nil {
 			return 0, err
 		}
-		value, err := fetchMetric(ctx, node.MetricsAddress, metric)
+		samples, err := fetchSamples(ctx, node.MetricsAddress, metric)
 		if err != nil {
 			return 0, fmt.Errorf("read metric %s of node %s: %w", metric, name, err)
 		}
-		sum += value
+		for _, sample := range samples {
+			sum += getValue(sample)
+		}
 	}
 	return sum, nil
 }
 
-func fetchMetric(ctx context.Context, address, metric string) (sum float64, err error) {
+func fetchSamples(ctx context.Context, address, metric string) ([]*dto.Metric, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+"/metrics", nil)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.UTF8Validation)
 	families, err := parser.TextToMetricFamilies(response.Body)
 	if err == nil && families[metric] == nil {
-		return 0, errors.New("the node does not export it")
+		return nil, errors.New("the node does not export it")
 	}
-	for _, sample := range families[metric].GetMetric() {
-		sum += sample.GetGauge().GetValue() + sample.GetCounter().GetValue()
-	}
-	return sum, err
+	return families[metric].GetMetric(), err
 }

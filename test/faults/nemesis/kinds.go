@@ -15,13 +15,16 @@ const maxAddedServerCount = 2
 
 const segmentPattern = "segments/*.segment"
 
-// The roles from which a kind draws its target. A repeated role is drawn more often.
+// The roles from which a kind draws its target. A repeated role is drawn more often, and one that the cluster
+// lacks never.
 var (
 	catalogs     = []string{devcluster.RoleCatalog}
 	blockServers = []string{devcluster.RoleBlockServer}
 	recorders    = []string{RoleRecorder}
+	proxies      = []string{devcluster.RoleProxy}
 	servers      = slices.Concat(catalogs, blockServers)
-	processes    = slices.Concat(catalogs, servers, recorders)
+	nodes        = slices.Concat(servers, proxies)
+	processes    = slices.Concat(catalogs, servers, recorders, proxies)
 )
 
 // kind is a family of faults that a random schedule draws from.
@@ -39,13 +42,13 @@ type kind struct {
 }
 
 var kinds = []kind{
-	{name: "kill", roles: servers, draw: drawConstant(NewCrash(nil))},
-	{name: "outage", roles: servers, draw: drawConstant(NewCrash(nil)), isLong: true},
+	{name: "kill", roles: nodes, draw: drawConstant(NewCrash(nil))},
+	{name: "outage", roles: nodes, draw: drawConstant(NewCrash(nil)), isLong: true},
 	{name: "reboot", roles: catalogs, draw: drawConstant(NewCrash(RemoveMarker))},
 	{name: "kill-all", roles: catalogs, draw: drawConstant(NewClusterCrash(nil)), isExclusive: true},
 	{name: "reboot-all", roles: catalogs, draw: drawConstant(NewClusterCrash(RemoveMarker)), isExclusive: true},
-	{name: "pause", roles: servers, draw: drawConstant(Pause)},
-	{name: "slow-cpu", roles: servers, draw: func(*rand.Rand, []string) Fault { return NewThrottle() }},
+	{name: "pause", roles: nodes, draw: drawConstant(Pause)},
+	{name: "slow-cpu", roles: nodes, draw: func(*rand.Rand, []string) Fault { return NewThrottle() }},
 	{name: "pause-client", roles: recorders, draw: drawConstant(Pause), isLong: true},
 	{name: "empty-disk", roles: servers, draw: drawConstant(NewCrash(EraseDisk)), isDestructive: true},
 	{name: "old-disk", roles: servers, draw: drawConstant(OldDisk), isDestructive: true},
@@ -67,6 +70,9 @@ var kinds = []kind{
 	{
 		name: "add-server", roles: blockServers, draw: drawConstant(Fault{Begin: addServerWithinLimit, End: clearConditions}),
 	},
+	{name: "kill-proxies", roles: proxies, draw: drawForProxies(NewCrash(nil)), isExclusive: true},
+	{name: "pause-proxies", roles: proxies, draw: drawForProxies(Pause), isExclusive: true},
+	{name: "delayed-proxy-kill", roles: proxies, draw: drawConstant(DelayedCrash)},
 }
 
 // ListKinds returns the names that Schedule.Kinds accepts.
@@ -79,6 +85,10 @@ func ListKinds() (names []string) {
 
 func drawConstant(fault Fault) func(*rand.Rand, []string) Fault {
 	return func(*rand.Rand, []string) Fault { return fault }
+}
+
+func drawForProxies(fault Fault) func(*rand.Rand, []string) Fault {
+	return drawConstant(fault.ApplyToRole(devcluster.RoleProxy))
 }
 
 func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

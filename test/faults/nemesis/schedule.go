@@ -65,7 +65,16 @@ func (c *Cluster) RunSchedule(ctx context.Context, schedule Schedule) (map[strin
 		if index < 0 {
 			return nil, fmt.Errorf("fault kind %q is not one of %v", name, ListKinds())
 		}
-		r.enabled = append(r.enabled, kinds[index])
+		enabled := kinds[index]
+		enabled.roles = slices.DeleteFunc(slices.Clone(enabled.roles), func(role string) bool {
+			return len(c.ListNames(role)) == 0
+		})
+		if len(enabled.roles) > 0 {
+			r.enabled = append(r.enabled, enabled)
+		}
+	}
+	if len(r.enabled) == 0 {
+		return nil, fmt.Errorf("the cluster has no target for any of the fault kinds %v", schedule.Kinds)
 	}
 	for end := time.Now().Add(schedule.Duration); time.Now().Before(end); {
 		if err := r.runRound(ctx); err != nil {
