@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// initialWindow holds until the replica has answered protocol.AwaitCredits.
-	initialWindow = 64
 	// A stream without requests for streamIdleTimeout stops asking for credits.
 	streamIdleTimeout = 2 * time.Second
 	creditTimeout     = 3 * time.Second
@@ -124,7 +122,7 @@ func (s *streamSet) useStream(address string) *stream {
 		used = &stream{streamSet: s, address: address}
 		used.lastAnswer.Store(int64(now))
 		for lane, options := range laneOptions {
-			options.Name, options.Capacity = "the catalog", initialWindow
+			options.Name, options.Capacity = "the catalog", protocol.InitialWindow
 			used.lanes[lane] = flow.New(s.scheduler, options)
 		}
 		s.streams[address] = used
@@ -200,7 +198,7 @@ func (s *stream) deactivateIfIdle() bool {
 	defer s.mutex.Unlock()
 	if s.isActive = s.requestCount.Load() > 0 || s.scheduler.Now()-s.lastUse < streamIdleTimeout; !s.isActive {
 		for _, queue := range s.lanes {
-			queue.SetCapacity(initialWindow)
+			queue.SetCapacity(protocol.InitialWindow)
 		}
 	}
 	return !s.isActive

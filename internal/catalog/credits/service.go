@@ -45,7 +45,7 @@ type stream struct {
 	idleTimes [protocol.LaneCount]time.Duration
 	// suspendedCosts has the requests that wait for something other than the replica. They enlarge the windows.
 	suspendedCosts [protocol.LaneCount]int64
-	suspended      sched.Signal
+	changed        sched.Signal
 }
 
 // NewService returns the service of one catalog replica.
@@ -97,7 +97,7 @@ func (r *request) suspend() {
 		r.isSuspended = true
 		source := s.getStream(r.proxyName)
 		source.suspendedCosts[r.lane] += r.cost
-		source.suspended.Notify()
+		source.changed.Notify()
 	}
 }
 
@@ -107,7 +107,11 @@ func (r *request) finish() {
 	defer s.mutex.Unlock()
 	r.isFinished = true
 	source := s.getStream(r.proxyName)
-	source.idleTimes[r.lane] = now + streamIdleTimeout
+	wasIdle := now >= source.idleTimes[r.lane]
+	if source.idleTimes[r.lane] = now + streamIdleTimeout; wasIdle {
+		s.computeShares(now)
+		source.changed.Notify()
+	}
 	if r.isSuspended {
 		source.suspendedCosts[r.lane] -= r.cost
 	}
@@ -119,7 +123,7 @@ func (r *request) finish() {
 func (s *Service) getStream(proxyName string) *stream {
 	found := s.streams[proxyName]
 	if found == nil {
-		found = &stream{suspended: sched.NewSignal()}
+		found = &stream{changed: sched.NewSignal()}
 		for index := range found.idleTimes {
 			found.idleTimes[index] = s.updateTime
 		}
@@ -163,27 +167,33 @@ func (s *Service) computeShares(now time.Duration) {
 func (s *Service) awaitCredits(ctx context.Context, known *protocol.CreditWindows) (*protocol.CreditWindows, error) {
 	deadline := s.scheduler.Now() + maxPollTime
 	for {
-		windows, hasChanged, suspended := s.computeWindows(rpc.GetPeer(ctx).Name, known)
+		windows, hasChanged, changed := s.computeWindows(rpc.GetPeer(ctx).Name, known)
 		if hasChanged || s.scheduler.Now() >= deadline || ctx.Err() != nil {
 			return windows, nil
 		}
-		s.scheduler.Wait(ctx, suspended, measurementPeriod)
+		s.scheduler.Wait(ctx, changed, measurementPeriod)
 	}
 }
 
 func (s *Service) computeWindows(
 	proxyName string, known *protocol.CreditWindows,
-) (windows *protocol.CreditWindows, hasChanged bool, suspended sched.Signal) {
+) (windows *protocol.CreditWindows, hasChanged bool, changed sched.Signal) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateShares(s.scheduler.Now())
+	now := s.scheduler.Now()
+	s.updateShares(now)
 	source := s.getStream(proxyName)
 	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load()}
 	hasChanged = len(known.Sizes) < len(s.lanes) || windows.FlushInterval != known.FlushInterval
 	for index, lane := range s.lanes {
-		size := lane.share + source.suspendedCosts[index]
+		share := lane.share
+		if now >= source.idleTimes[index] {
+			// Many proxies may begin at once, before any of them is counted.
+			share = min(share, protocol.InitialWindow)
+		}
+		size := share + source.suspendedCosts[index]
 		windows.Sizes = append(windows.Sizes, size)
-		hasChanged = hasChanged || max(size-known.Sizes[index], known.Sizes[index]-size) > lane.share/changeDivisor
+		hasChanged = hasChanged || max(size-known.Sizes[index], known.Sizes[index]-size) > share/changeDivisor
 	}
-	return windows, hasChanged, source.suspended
+	return windows, hasChanged, source.changed
 }

@@ -74,6 +74,9 @@ const (
 	LaneCount
 )
 
+// InitialWindow is the credits of each Lane in which a proxy has sent nothing lately.
+const InitialWindow = 64
+
 const (
 	minBulkSize    = 16 << 10
 	bytesPerCredit = 1 << 10

@@ -51,7 +51,9 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 		leader: newLeaderTracker(scheduler, caller, replicas), followers: newFollowerSelector(scheduler, replicas),
 		retries: retry.NewBudget(scheduler), membershipChanged: sched.NewSignal(),
 	}
-	c.proxies = newProxySelector(scheduler, &proxyProber{scheduler: scheduler, caller: caller, probeLeader: c.probeLeader})
+	prober := &proxyProber{scheduler: scheduler, caller: caller, probeLeader: c.probeLeader}
+	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
+	c.proxies = newProxySelector(scheduler, prober)
 	return c
 }
 
@@ -146,10 +148,9 @@ func (c *Client) tryLeader(ctx context.Context, send sendFunc) error {
 	return err
 }
 
-// probeLeader reports whether the leader answers soon.
+// probeLeader reports whether the leader answers. It asks at most two replicas for it.
 func (c *Client) probeLeader(ctx context.Context) bool {
-	ctx, cancel := c.scheduler.WithTimeout(ctx, replicaHedgeDelay)
-	defer cancel()
-	_, err := Call(ctx, c, protocol.GetSettings, &protocol.Empty{})
-	return isAnswer(err)
+	addresses := c.ListAddresses()
+	index := int(c.scheduler.Uint64() % uint64(len(addresses)))
+	return c.findLeader(ctx, []string{addresses[index], addresses[(index+1)%len(addresses)]}) != ""
 }

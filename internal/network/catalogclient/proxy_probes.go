@@ -1,6 +1,8 @@
 package catalogclient
 
 import (
+	"sync/atomic"
+	"slices"
 	"context"
 	"sync"
 	"time"
@@ -23,7 +25,8 @@ const (
 	// If maxIsolatedCount proxies are isolated, there is probably no leader, and its election needs the replicas' time.
 	// The client probes for one itself only after minOutageDuration.
 	maxIsolatedCount  = 2
-	minOutageDuration = 6 * time.Second
+	minOutageDuration = 5 * time.Second
+	leaderProbeInterval = 3 * time.Second
 )
 
 // connectionCloser is a Caller that keeps connections.
@@ -35,6 +38,8 @@ type proxyProber struct {
 	caller    rpc.Caller
 	// probeLeader reports whether the leader answers this client directly.
 	probeLeader func(context.Context) bool
+	// nextLeaderProbe is a time of the scheduler.
+	nextLeaderProbe atomic.Int64
 }
 
 // probeRace is the state of the concurrent probes of one selection.
@@ -50,47 +55,66 @@ type probeResults struct {
 	// winner is empty for the leader.
 	hasWinner bool
 	winner    string
-	// firstIsolated is the first of isolatedCount proxies that have answered, and have no contact with the leader.
-	firstIsolated string
-	isolatedCount int
+	// isolated has the proxies that have answered, and have no contact with the leader. leaderSilence is their longest.
+	isolated      []string
 	leaderSilence time.Duration
 }
 
-// findProxy returns the first of candidates to pass a probe, or "" if requests must go to the replicas.
+// findProxy returns the first of candidates to pass a probe, or "" if requests must go to the replicas. If there seems
+// to be no leader, it returns the earliest candidate that answers.
 func (p *proxyProber) findProxy(candidates []string) string {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	race := p.probeProxies(ctx, candidates)
+	switch results := race.getResults(); {
+	case results.hasWinner:
+		return results.winner
+	case len(results.isolated) > 0:
+		isAlive := func(address string) bool { return slices.Contains(results.isolated, address) }
+		address := candidates[slices.IndexFunc(candidates, isAlive)]
+		if results.leaderSilence >= minOutageDuration && p.isAtFault(ctx, address) {
+			return ""
+		}
+		return address
+	case results.pendingCount > 0:
+		race.startProbe(p.scheduler, func() {
+			if p.probeLeader(ctx) {
+				race.update(func(results *probeResults) { results.setWinner("") })
+			}
+		})
+	}
+	return race.waitForResults(ctx, p.scheduler, 0).winner
+}
+
+// probeProxies returns once a proxy has passed, or the others have had their time. Probes may still be pending.
+func (p *proxyProber) probeProxies(ctx context.Context, candidates []string) *probeRace {
 	race := &probeRace{changed: sched.NewSignal()}
 	var results probeResults
 	for _, address := range candidates {
 		race.startProbe(p.scheduler, func() { p.probeProxy(ctx, race, address) })
 		// A large request or response on a slow link delays the probe.
-		hedgeContext, cancelHedge := rpc.WithProgressTimeout(ctx, p.scheduler, p.caller, address, proxyHedgeDelay)
+		hedgeContext, cancel := rpc.WithProgressTimeout(ctx, p.scheduler, p.caller, address, proxyHedgeDelay)
 		results = race.waitForResults(hedgeContext, p.scheduler, results.pendingCount)
-		cancelHedge()
-		if results.hasWinner || results.pendingCount >= maxPendingProbeCount || results.isolatedCount >= maxIsolatedCount {
+		cancel()
+		if results.hasWinner || results.pendingCount >= maxPendingProbeCount || len(results.isolated) >= maxIsolatedCount {
 			break
 		}
 	}
-	hedgeContext, cancelHedge := p.scheduler.WithTimeout(ctx, replicaHedgeDelay)
-	defer cancelHedge()
-	switch results = race.waitForResults(hedgeContext, p.scheduler, 0); {
-	case results.hasWinner:
-		return results.winner
-	case results.isolatedCount == 0 && results.pendingCount == 0:
-		return ""
-	case results.isolatedCount > 0 && results.leaderSilence < minOutageDuration:
-		return results.firstIsolated
+	hedgeContext, cancel := p.scheduler.WithTimeout(ctx, replicaHedgeDelay)
+	defer cancel()
+	race.waitForResults(hedgeContext, p.scheduler, 0)
+	return race
+}
+
+// isAtFault reports whether the proxy at address stays isolated from a leader that answers this client.
+func (p *proxyProber) isAtFault(ctx context.Context, address string) bool {
+	if int64(p.scheduler.Now()) < p.nextLeaderProbe.Load() {
+		return false
 	}
-	race.startProbe(p.scheduler, func() {
-		if p.probeLeader(ctx) {
-			race.update(func(results *probeResults) { results.setWinner("") })
-		}
-	})
-	if results = race.waitForResults(ctx, p.scheduler, 0); results.hasWinner {
-		return results.winner
-	}
-	return results.firstIsolated
+	p.nextLeaderProbe.Store(int64(p.scheduler.Now() + leaderProbeInterval))
+	// A leader that has just been elected must not get every client.
+	return p.probeLeader(ctx) && sched.Sleep(ctx, p.scheduler, leaderBackoff.Limit) == nil &&
+		!p.probeProxies(ctx, []string{address}).getResults().hasWinner
 }
 
 func (p *proxyProber) probeProxy(ctx context.Context, race *probeRace, address string) {
@@ -105,9 +129,7 @@ func (p *proxyProber) probeProxy(ctx context.Context, race *probeRace, address s
 			results.setWinner(address)
 			isNeeded = results.winner == address
 		default:
-			if results.isolatedCount++; results.isolatedCount == 1 {
-				results.firstIsolated, results.leaderSilence = address, silence
-			}
+			results.isolated, results.leaderSilence = append(results.isolated, address), max(results.leaderSilence, silence)
 			isNeeded = true
 		}
 	})
@@ -129,6 +151,8 @@ func (r *probeRace) update(modify func(*probeResults)) probeResults {
 	return r.probeResults
 }
 
+func (r *probeRace) getResults() probeResults { return r.update(func(*probeResults) {}) }
+
 func (r *probeRace) startProbe(scheduler sched.Scheduler, probe func()) {
 	r.update(func(results *probeResults) { results.pendingCount++ })
 	scheduler.Go(func() {
@@ -141,7 +165,7 @@ func (r *probeRace) startProbe(scheduler sched.Scheduler, probe func()) {
 // waitForResults returns once there is a winner, at most pendingCount probes are pending, or ctx has ended.
 func (r *probeRace) waitForResults(ctx context.Context, scheduler sched.Scheduler, pendingCount int) probeResults {
 	for {
-		results := r.update(func(*probeResults) {})
+		results := r.getResults()
 		if results.hasWinner || results.pendingCount <= pendingCount || !scheduler.Wait(ctx, r.changed, sched.NoTimeout) {
 			return results
 		}

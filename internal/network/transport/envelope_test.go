@@ -1,12 +1,14 @@
 package transport
 
 import (
+	"log/slog"
 	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -75,4 +77,24 @@ func TestTruncatedOriginIsRefused(t *testing.T) {
 		_, _, err := openEnvelope(t.Context(), frameHeader{kind: kindForwarded}, encoded[:length])
 		require.ErrorIs(t, err, errcode.InvalidArgument, "length=%d", length)
 	}
+}
+
+func TestCallForAReplicaIsNotSentToAProxy(t *testing.T) {
+	server := startServer(t, true)
+	listener, mux := listen(t), new(rpc.Mux)
+	rpc.Handle(mux, adminMethod, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	proxy := NewServer(mux, ServerOptions{
+		TLS: server.issueTLS(t, proxyPeer, auth.NewServerTLS), ClusterID: "test", Logger: slog.New(slog.DiscardHandler),
+	})
+	served := make(chan error)
+	go func() { served <- proxy.Serve(t.Context(), listener) }()
+	t.Cleanup(func() { require.NoError(t, <-served) })
+
+	client := server.newClient(t, rpc.Peer{Name: "admin", Role: rpc.RoleAdmin}, "test")
+	ctx := rpc.WithoutProxies(t.Context())
+	_, err := adminMethod.Call(ctx, client, server.address, &protocol.Empty{})
+	require.NoError(t, err)
+	_, err = adminMethod.Call(ctx, client, listener.Addr().String(), &protocol.Empty{})
+	require.ErrorIs(t, err, errcode.Unreachable)
+	require.ErrorContains(t, err, "is a proxy")
 }
