@@ -186,7 +186,7 @@ func TestClientLeavesAProxyThatFails(t *testing.T) {
 			c.cutLinks(func(source, destination string) bool {
 				return source == proxyAddress && strings.HasPrefix(destination, "catalog")
 			})
-		}, 5 * time.Second},
+		}, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *cluster) {

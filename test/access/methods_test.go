@@ -19,31 +19,35 @@ import (
 )
 
 // methodsByCallers has every RPC method, under the roles that may call it. "removed" is a removed block server, and
-// "unlisted" a catalog replica that is not a member.
+// "unlisted" a catalog replica that is not a member. A removed proxy may call none.
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock`,
-	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
+		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges`,
+	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
-	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,
-	"user admin catalog block-server removed unlisted": `Ping Watch`,
-	"user admin catalog block-server unlisted":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
-	"user admin catalog unlisted":                      `GetWritablePartitions`,
-	"user admin unlisted":                              `GetStatus ListProxies`,
+	"user admin catalog proxy":                               `GetRoutes`,
+	"user admin catalog block-server proxy":                  `GetRouteTable RenewCertificate`,
+	"user admin catalog block-server removed unlisted proxy": `Ping Watch`,
+	"user admin catalog block-server unlisted proxy":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
+	"user admin catalog unlisted":                            `GetWritablePartitions`,
+	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
-		ForwardAuditRecord FlushAuditQueue SendKeepaliveSummary GetKeepalive`,
+		ForwardAuditRecord FlushAuditQueue GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
-	"block-server removed":          `ListClosedTransactions AuthorizeUpload SendKeepalive`,
-	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
+	"block-server removed":                `ListClosedTransactions AuthorizeUpload SendKeepalive`,
+	"block-server removed unlisted":       `SendServerHeartbeat`,
+	"block-server removed unlisted proxy": `ListRevocations`,
+	"catalog proxy":                       `SendKeepaliveSummary`,
+	"proxy":                               `AwaitCredits RegisterProxy ReadChangeFeeds WaitForChangeKeys`,
 }
 
 const methodIDCount = 512
@@ -70,11 +74,12 @@ func openNode(t *testing.T, cluster *clustertest.Cluster, name string, kind rpc.
 func TestEveryMethodAgainstEveryRole(t *testing.T) {
 	t.Parallel()
 	options := newOptions()
-	options.BlockServerCount = 4
+	options.BlockServerCount, options.ProxyCount = 4, 2
 	cluster := clustertest.Start(t, options)
+	cluster.MustRun(t, "proxy", "remove", "proxy-2")
 	cluster.MustRun(t, "server", "remove", "block-server-4")
 	var addresses []string
-	removed := openNode(t, cluster, "block-server-4", "")
+	removed, removedProxy := openNode(t, cluster, "block-server-4", ""), openNode(t, cluster, "proxy-2", rpc.KindProxy)
 	for _, node := range listNodes(t, cluster) {
 		if strings.HasPrefix(node.Name, "catalog-") || node.Name == "block-server-1" {
 			addresses = append(addresses, node.Address)
@@ -88,13 +93,15 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 		}
 	}
 	artist, admin := addUser(t, cluster, "artist", "/show"), openUser(t, cluster.AdminConfigPath())
-	roles := []string{"user", "admin", "catalog", "block-server", "removed", "unlisted"}
+	roles := []string{"user", "admin", "catalog", "block-server", "removed", "unlisted", "proxy", "removed-proxy"}
 	for _, kinds := range []struct{ catalog, blockServer rpc.NodeKind }{{rpc.KindCatalog, rpc.KindBlockServer}, {}} {
 		actual := map[string]string{}
 		for index, caller := range []*user{
 			artist, admin, openNode(t, cluster, "catalog-1", kinds.catalog),
 			openNode(t, cluster, "block-server-2", kinds.blockServer), openNode(t, cluster, "block-server-4", kinds.blockServer),
 			openNode(t, cluster, "former-catalog", kinds.catalog),
+			// A proxy gains nothing from the name of another node.
+			openNode(t, cluster, "catalog-1", rpc.KindProxy), removedProxy,
 		} {
 			for method := range caller.listPermittedMethods(addresses, roles[index] == "unlisted") {
 				actual[method] = strings.TrimSpace(actual[method] + " " + roles[index])
@@ -123,7 +130,7 @@ func (u *user) listPermittedMethods(addresses []string, mayBeRetryable bool) map
 			if match := decodeErrorPattern.FindStringSubmatch(err.Error()); match != nil {
 				methods[match[1]] = true
 			} else if errcode.Classify(err) != errcode.UnsupportedVersion {
-				require.Regexp(u.t, "requires role=|may not call", err.Error())
+				require.Regexp(u.t, "requires role=|may not call|was removed", err.Error())
 				if !mayBeRetryable {
 					require.ErrorIs(u.t, err, errcode.PermissionDenied)
 				}

@@ -156,16 +156,18 @@ func (s *proxySelector) startSelection(suspect string) {
 	if index := slices.Index(candidates, suspect); index > 0 {
 		candidates = slices.Insert(slices.Delete(candidates, index, index+1), 0, suspect)
 	}
-	s.scheduler.Go(func() { s.finishSelection(suspect, candidates, s.prober.findProxy(candidates)) })
+	s.scheduler.Go(func() { s.selectProxy(suspect, candidates) })
 }
 
-func (s *proxySelector) finishSelection(suspect string, candidates []string, winner string) {
+func (s *proxySelector) selectProxy(suspect string, candidates []string) {
+	winner, isolated := s.prober.findProxy(candidates)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	close(s.selected)
 	s.selected, s.hasFailed, s.lastResponse = nil, false, s.scheduler.Now()
 	s.moveTo(winner)
-	if suspect != winner {
+	// Cancelling a commit that an isolated proxy is about to refuse would make its outcome unknown.
+	if suspect != winner && !slices.Contains(isolated, suspect) {
 		cancelTries(&s.tries, func(address string) bool { return address == suspect })
 	}
 	ranked := s.rankProxies()
@@ -188,7 +190,10 @@ func (s *proxySelector) examineSilentProxy(address string, _ time.Duration) (del
 		s.startSelection(address)
 	}
 	s.mutex.Unlock()
-	if !isCurrent && s.prober.findProxy([]string{address}) != address {
+	if isCurrent {
+		return proxySilenceThreshold
+	}
+	if winner, _ := s.prober.findProxy([]string{address}); winner != address {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		cancelTries(&s.tries, func(other string) bool { return other == address })

@@ -1,10 +1,10 @@
 package catalogclient
 
 import (
-	"sync/atomic"
-	"slices"
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -24,8 +24,8 @@ const (
 	maxLeaderSilence = 3 * time.Second
 	// If maxIsolatedCount proxies are isolated, there is probably no leader, and its election needs the replicas' time.
 	// The client probes for one itself only after minOutageDuration.
-	maxIsolatedCount  = 2
-	minOutageDuration = 5 * time.Second
+	maxIsolatedCount    = 2
+	minOutageDuration   = 5 * time.Second
 	leaderProbeInterval = 3 * time.Second
 )
 
@@ -61,21 +61,22 @@ type probeResults struct {
 }
 
 // findProxy returns the first of candidates to pass a probe, or "" if requests must go to the replicas. If there seems
-// to be no leader, it returns the earliest candidate that answers.
-func (p *proxyProber) findProxy(candidates []string) string {
+// to be no leader, it returns the earliest candidate that answers. The requests at the proxies in isolated are still
+// answered, unless the leader alone is silent.
+func (p *proxyProber) findProxy(candidates []string) (winner string, isolated []string) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	race := p.probeProxies(ctx, candidates)
 	switch results := race.getResults(); {
 	case results.hasWinner:
-		return results.winner
+		return results.winner, results.isolated
 	case len(results.isolated) > 0:
 		isAlive := func(address string) bool { return slices.Contains(results.isolated, address) }
 		address := candidates[slices.IndexFunc(candidates, isAlive)]
 		if results.leaderSilence >= minOutageDuration && p.isAtFault(ctx, address) {
-			return ""
+			return "", nil
 		}
-		return address
+		return address, results.isolated
 	case results.pendingCount > 0:
 		race.startProbe(p.scheduler, func() {
 			if p.probeLeader(ctx) {
@@ -83,7 +84,7 @@ func (p *proxyProber) findProxy(candidates []string) string {
 			}
 		})
 	}
-	return race.waitForResults(ctx, p.scheduler, 0).winner
+	return race.waitForResults(ctx, p.scheduler, 0).winner, nil
 }
 
 // probeProxies returns once a proxy has passed, or the others have had their time. Probes may still be pending.
