@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/proxy/blocks"
 	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 )
 
@@ -16,7 +17,14 @@ type service interface {
 
 // newServices may use p.options and p.Catalog.
 func (p *Proxy) newServices() []service {
+	blockService := blocks.New(blocks.Options{
+		Scheduler: p.options.Scheduler, Caller: p.options.Caller, Catalog: p.Catalog,
+	})
 	return []service{
-		liveness.New(liveness.Options{Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog}),
+		blockService,
+		liveness.New(liveness.Options{
+			Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog,
+			ObserveHealth: blockService.ObserveHealth,
+		}),
 	}
 }

@@ -43,6 +43,15 @@ func (f *Forwarder) Run(ctx context.Context) {
 	}
 }
 
+// ObserveHealth replaces the servers and stores that are avoided without a failed request.
+func (f *Forwarder) ObserveHealth(health *protocol.ServerHealth) {
+	table := f.client.health
+	table.mutex.Lock()
+	defer table.mutex.Unlock()
+	table.downAddresses = slices.Sorted(slices.Values(health.GetDownAddresses()))
+	table.downStores = slices.Sorted(slices.Values(health.GetDownStores()))
+}
+
 // StartNodeLoad is Client.StartLoad for a tree node.
 func (f *Forwarder) StartNodeLoad(ctx context.Context, family block.FamilyID, pointer block.Pointer) *Load {
 	return f.client.loads.acquireBlock(ctx, family, pointer, true)

@@ -3,6 +3,7 @@ package blockio
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -72,6 +73,9 @@ type healthTable struct {
 	mutex     sync.Mutex
 	penalties map[penaltyKey]penalty
 	suspects  map[string]*suspect
+	// downAddresses and downStores are sorted. They come from the catalog, which also detects their return.
+	downAddresses []string
+	downStores    []uint64
 	// nextUnpaidProbeAt is when the next probe of any server may begin without tokens.
 	nextUnpaidProbeAt time.Duration
 }
@@ -87,6 +91,10 @@ func newHealthTable(c *Client) *healthTable {
 func (h *healthTable) isAvoided(replica *protocol.Replica, operation operation) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	_, isServerDown := slices.BinarySearch(h.downAddresses, replica.Address)
+	if _, isStoreDown := slices.BinarySearch(h.downStores, replica.Store); isServerDown || isStoreDown {
+		return true
+	}
 	if server, ok := h.suspects[replica.Address]; ok {
 		h.probeIfDue(replica.Address, server)
 		return true

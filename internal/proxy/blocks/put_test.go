@@ -60,6 +60,27 @@ func TestPutAvoidsAFaultyServerThatAnotherClientHasFound(t *testing.T) {
 	}
 }
 
+func TestServersThatTheCatalogCountsAsDownAreAvoidedButUsable(t *testing.T) {
+	runWithProxy(t, func(t *testing.T, h *harness) {
+		health := &protocol.ServerHealth{DownStores: []uint64{h.Servers[0].Replica.Store}}
+		h.service.ObserveHealth(health)
+		writer := h.newClient()
+		for range 20 {
+			pointer, err := writer.putBlock(writer.newUpload(), []byte("content"))
+			require.NoError(t, err)
+			require.NotContains(t, h.ListMembers(pointer.ID.Partition), h.Servers[0])
+		}
+		for _, server := range h.Servers {
+			health.DownAddresses = append(health.DownAddresses, server.Address)
+		}
+		h.service.ObserveHealth(health)
+		h.newClient().requireRange(0, fileSize)
+		_, err := writer.putBlock(writer.newUpload(), []byte("content"))
+		require.NoError(t, err)
+		require.Zero(t, h.takeCalls()["artist PutBlocks"])
+	})
+}
+
 func TestPutDoesNotCountWithoutThreeReportedCopies(t *testing.T) {
 	runWithProxy(t, func(t *testing.T, h *harness) {
 		h.alterResponse = func(method *rpc.Descriptor, response *rpc.Message) {

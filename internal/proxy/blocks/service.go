@@ -62,6 +62,9 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 // Run refreshes the routes until ctx ends.
 func (s *Service) Run(ctx context.Context) { s.forwarder.Run(ctx) }
 
+// ObserveHealth makes the service avoid the servers and stores that the catalog counts as down.
+func (s *Service) ObserveHealth(health *protocol.ServerHealth) { s.forwarder.ObserveHealth(health) }
+
 // admitRequest returns the context of the calls on behalf of the caller. Unless it fails, the handler calls finish.
 func (s *Service) admitRequest(
 	ctx context.Context, cost int, timeout int64,
