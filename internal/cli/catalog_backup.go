@@ -103,10 +103,6 @@ func (a *application) chooseSurvivor(
 		if err != nil {
 			return "", fmt.Errorf("ask catalog replica %s for the end of its log: %w", replica.Name, err)
 		}
-		if list.LastIndex == 0 {
-			// A replica that cannot serve a backup, as one of v0.1.0, is ordered by its applied index.
-			list.LastIndex, _ = backup.Client{Caller: cluster.Caller, Timeout: a.timeout}.ReadLastIndex(ctx, replica.Address)
-		}
 		if end := (logEnd{list.LastTerm, list.LastIndex, replica.AppliedIndex}); end.isAbove(highestEnd) {
 			survivor, highestEnd = replica, end
 		}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"bufio"
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -161,18 +160,4 @@ func (c Client) Download(ctx context.Context, address string, isUnconfirmed bool
 		}
 		request.Offset += uint64(byteCount)
 	}
-}
-
-// ReadLastIndex returns the last log index of a replica without a leader, from the header of its unconfirmed backup.
-func (c Client) ReadLastIndex(ctx context.Context, address string) (uint64, error) {
-	var firstChunk []byte
-	err := c.Download(ctx, address, true, chunkWriter(func(chunk []byte, _ error) bool {
-		firstChunk = bytes.Clone(chunk)
-		return false
-	}))
-	if firstChunk == nil {
-		return 0, err
-	}
-	header, _, err := readHeader(bufio.NewReader(bytes.NewReader(firstChunk)))
-	return header.GetRevision(), err
 }

@@ -18,7 +18,6 @@ func CallAssignment[Request, Response any](
 	switch start, err := Call(ctx, client, protocol.GetRevision, &protocol.Empty{}); {
 	case err == nil:
 		method = method.WithPayload(binary.LittleEndian.AppendUint64(nil, start.Revision))
-	case errors.Is(err, errcode.UnsupportedVersion): // A leader of v0.2.0 or earlier applies every try.
 	case errors.Is(err, errcode.PermissionDenied): // The refusal of the request itself names method.
 	default:
 		return nil, err
