@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -21,8 +22,9 @@ import (
 const (
 	// cursorLength is fixed, so that cursors sort as text, and a truncated one or a version is refused.
 	cursorLength = 16
-	// maxWatchTimeout bounds one request that waits for a change.
-	maxWatchTimeout = 5 * time.Second
+	// watchTimeout bounds one request that waits for a change, and so the time for which a paused node hides one.
+	watchTimeout    = 3 * time.Second
+	watchRetryDelay = 50 * time.Millisecond
 )
 
 // Cursor is the point in the change log that follows one commit. It is valid for every path and user of its cluster,
@@ -137,19 +139,20 @@ func (c *Client) GetCursor(ctx context.Context, path string) (Cursor, error) {
 	return batch.End, err
 }
 
-// ReadChanges is one step of Changes. With options.Follow, it waits for up to 5 seconds if there is no change, and
+// ReadChanges is one step of Changes. With options.Follow, it waits for up to 3 seconds if there is no change, and
 // for an outage as open files do.
 func (c *Client) ReadChanges(ctx context.Context, path string, options ChangeOptions) (ChangeBatch, error) {
 	request, err := options.encode(path)
 	if err != nil {
 		return ChangeBatch{}, err
 	}
-	method := protocol.ListChanges
-	if options.Follow {
-		ctx, method = c.NewTransferContext(ctx), protocol.WatchChanges
-		request.WaitTimeout = int64(min(c.options.timeout/3, maxWatchTimeout))
+	var page *protocol.ChangePage
+	if options.Follow && options.After != "" {
+		ctx, page = c.NewTransferContext(ctx), c.watchChanges(ctx, request)
 	}
-	page, err := catalogclient.Call(ctx, c.catalog, method, request)
+	if page == nil {
+		page, err = catalogclient.Call(ctx, c.catalog, protocol.ListChanges, request)
+	}
 	batch := ChangeBatch{End: newCursor(protocol.GetChangeRevision(page.GetEndPosition()))}
 	for err == nil {
 		for _, change := range page.Changes {
@@ -166,6 +169,17 @@ func (c *Client) ReadChanges(ctx context.Context, path string, options ChangeOpt
 		})
 	}
 	return ChangeBatch{}, c.explainChangeLogError(ctx, request.Path, err)
+}
+
+// watchChanges returns nil after a failure. ListChanges then searches for a working node, or repeats the refusal.
+func (c *Client) watchChanges(ctx context.Context, request *protocol.ListChangesRequest) *protocol.ChangePage {
+	request.WaitTimeout = int64(watchTimeout)
+	page, err := catalogclient.TryLongPoll(ctx, c.catalog, protocol.WatchChanges, request, watchTimeout)
+	if err != nil {
+		// The next call reports the end of ctx.
+		_ = sched.Sleep(ctx, c.options.scheduler, max(watchRetryDelay, errcode.Convert(err).RetryDelay))
+	}
+	return page
 }
 
 func (c *Client) explainChangeLogError(ctx context.Context, path string, err error) error {

@@ -126,3 +126,20 @@ func ExampleClient_FS() {
 	fmt.Println(names)
 	// Output: [show/a.usd]
 }
+
+// A cursor that is taken before a listing misses no later change.
+func ExampleClient_Changes() {
+	ctx := context.Background()
+	client, stop := dialExampleCluster(ctx)
+	defer stop()
+
+	cursor, err := client.GetCursor(ctx, "/show")
+	checkError(err)
+	saveText(ctx, client, "/show/a.usd", "light=dusk\n")
+	for change, err := range client.Changes(ctx, "/show", cowstore.ChangeOptions{After: cursor, Follow: true}) {
+		checkError(err)
+		fmt.Println(change.User, change.Operation, change.Path)
+		break
+	}
+	// Output: artist modified /show/a.usd
+}

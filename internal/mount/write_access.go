@@ -42,13 +42,17 @@ func (p *publisher) checkQuota(n *kernelInode, size int64) error {
 	isCharged := !n.save.IsUnlinked() && (n.reader != nil || n.info.Version == 0)
 	committedGrowth := p.committedGrowth.Load()
 	margin := quotaRefreshMargin + committedGrowth - n.committedGrowthAtQuotaCheck
-	if !isCharged || !access.HasQuota || growth <= access.RemainingBytes-margin || size <= n.info.Size {
+	fitsQuota := !isCharged || !access.HasQuota || growth <= access.RemainingBytes-margin || size <= n.info.Size
+	if fitsQuota && (access.UploadRefusal == "" || size == 0 || n.save.IsUnlinked()) {
 		return nil
 	}
 	n.committedGrowthAtQuotaCheck = committedGrowth
 	// After an error, access is unrestricted and the commit decides.
 	*access, _ = p.client.GetWriteAccess(p.ctx, p.inodes.getFilePath(n))
-	if !access.HasQuota || growth <= access.RemainingBytes {
+	if access.UploadRefusal != "" {
+		return errcode.QuotaExceeded.Errorf("%s", access.UploadRefusal)
+	}
+	if fitsQuota || !access.HasQuota || growth <= access.RemainingBytes {
 		return nil
 	}
 	return errcode.QuotaExceeded.Errorf("%q would grow by %d bytes, and its quota leaves %d bytes",

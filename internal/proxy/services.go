@@ -5,6 +5,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/proxy/blocks"
+	"github.com/timbrel-animation/cowstore/internal/proxy/changefeed"
 	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
 )
 
@@ -22,6 +23,7 @@ func (p *Proxy) newServices() []service {
 	})
 	return []service{
 		blockService,
+		changefeed.New(p.options.Scheduler, p.options.Logger, changefeed.RemoteSource{Catalog: p.Catalog}),
 		liveness.New(liveness.Options{
 			Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog,
 			ObserveHealth: blockService.ObserveHealth,

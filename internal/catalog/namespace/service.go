@@ -91,7 +91,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListTreeVersions, s.listTreeVersions)
 	rpc.Handle(mux, protocol.ListFamilyVersions, s.listFamilyVersions)
 	rpc.Handle(mux, protocol.ListChanges, s.ListChanges)
-	rpc.Handle(mux, protocol.WaitForChangeKeys, s.WaitForChangeKeys)
+	rpc.Handle(mux, protocol.ListChangeKeys, s.ListChangeKeys)
 	rpc.Handle(mux, protocol.ReadChangeFeeds, s.ReadChangeFeeds)
 	rpc.Handle(mux, protocol.Commit, s.Commit)
 	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)

@@ -4,50 +4,25 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// These methods serve package changefeed. A replica that lags has a prefix of the log, and the grants of that time, so
-// they take a read barrier only to show that the replica is still in contact with a leader.
+// These methods serve package changefeed.
 
-const (
-	// logPollInterval is how often WaitForChangeKeys looks at the local state.
-	logPollInterval = 10 * time.Millisecond
-	// changeKeysTimeout bounds one WaitForChangeKeys, and so the time for which a partitioned replica looks idle.
-	changeKeysTimeout = 500 * time.Millisecond
-	// maxFeedIndexCount bounds the sum of the lengths of one response's pages.
-	maxFeedIndexCount = 1 << 20
-)
+// maxFeedIndexCount bounds the sum of the lengths of one response's pages.
+const maxFeedIndexCount = 1 << 20
 
-// WaitForChangeKeys returns the keys of the next records of the log.
-func (s *Service) WaitForChangeKeys(
-	ctx context.Context, request *protocol.WaitForChangeKeysRequest,
+// ListChangeKeys returns the keys of the next records of the log.
+func (s *Service) ListChangeKeys(
+	ctx context.Context, request *protocol.ListChangeKeysRequest,
 ) (*protocol.ChangeKeys, error) {
-	flow.GetTicket(ctx).Suspend()
-	scheduler, after := s.options.Scheduler, request.GetAfterPosition()
-	for deadline := scheduler.Now() + changeKeysTimeout; request.AfterPosition != nil && scheduler.Now() < deadline; {
-		var keys *protocol.ChangeKeys
-		err := s.readLocal(func(reader state.Reader) {
-			if checkPosition(reader, after) == nil {
-				keys = readChangeKeys(reader, after)
-			}
-		})
-		if err != nil || len(keys.GetKeys()) > 0 {
-			return keys, err
-		}
-		if err := sched.Sleep(ctx, scheduler, logPollInterval); err != nil {
-			return nil, err
-		}
-	}
+	after := request.GetAfterPosition()
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ChangeKeys, error) {
 		if request.AfterPosition == nil {
 			return &protocol.ChangeKeys{Position: protocol.GetRevisionEnd(reader.Revision())}, requireChangeLog(reader)
@@ -78,7 +53,8 @@ func readChangeKeys(reader state.Reader, after uint64) *protocol.ChangeKeys {
 	return result
 }
 
-// ReadChangeFeeds returns the changes of each feed in a range that WaitForChangeKeys has returned.
+// ReadChangeFeeds returns the changes of each feed in a range that ListChangeKeys has returned. That call has
+// taken the read barrier, so a replica that has applied the range needs none.
 func (s *Service) ReadChangeFeeds(
 	ctx context.Context, request *protocol.ReadChangeFeedsRequest,
 ) (response *protocol.ReadChangeFeedsResponse, err error) {

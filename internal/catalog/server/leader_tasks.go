@@ -59,6 +59,7 @@ func (s taskScheduler) Wait(ctx context.Context, signal <-chan struct{}, timeout
 func (s *Server) Run(ctx context.Context) {
 	defer s.Backups.WaitForWriters()
 	loops := []func(context.Context){s.Combiner.RunFollower, s.Backups.ExpireDownloads, s.followTerms, s.Watches.Run}
+	loops = append(loops, func(ctx context.Context) { s.changes.Run(state.AllowFollowerRead(ctx)) })
 	for _, task := range s.tasks {
 		loops = append(loops, func(ctx context.Context) { s.runInEachTerm(ctx, task) })
 	}

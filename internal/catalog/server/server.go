@@ -29,6 +29,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/watch"
+	"github.com/timbrel-animation/cowstore/internal/proxy/changefeed"
 )
 
 // Log is the consensus layer, as implemented by consensus.Replica.
@@ -99,6 +100,7 @@ type Server struct {
 	scheduler sched.Scheduler
 	log       Log
 	turns     *TurnQueue
+	changes   *changefeed.Hub
 	admission *admission
 	tasks     []*leaderTask
 	options   Options
@@ -183,6 +185,7 @@ func New(options Options) *Server {
 		},
 		EstimatePreviousLeaderTime: server.NodeCheck.LeaderClock.EstimateTime,
 	})
+	server.changes = changefeed.New(options.Scheduler, logger, server.Catalog)
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
 		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListBackupCommands,
@@ -246,6 +249,7 @@ func New(options Options) *Server {
 // RegisterHandlers adds every catalog method except those of the consensus layer.
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Catalog.RegisterHandlers(mux)
+	s.changes.RegisterHandlers(mux)
 	s.Locks.RegisterHandlers(mux)
 	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)

@@ -9,10 +9,10 @@ var (
 	// WatchChanges is ListChanges for a caller that has reached the end of the log. It waits for a change, and returns
 	// an empty page after a timeout. A proxy answers it from its own feeds.
 	WatchChanges = rpc.NewMethod[ListChangesRequest, ChangePage](401, "WatchChanges", rpc.RoleUser)
-	// WaitForChangeKeys returns once the log has grown, or after a timeout.
-	WaitForChangeKeys = rpc.NewMethod[WaitForChangeKeysRequest, ChangeKeys](
-		402, "WaitForChangeKeys", rpc.RoleServer, rpc.KindProxy)
-	// ReadChangeFeeds filters one result of WaitForChangeKeys for many users at once. As in any forwarded read, the
+	// ListChangeKeys tells a proxy which of its feeds may have new changes.
+	ListChangeKeys = rpc.NewMethod[ListChangeKeysRequest, ChangeKeys](
+		402, "ListChangeKeys", rpc.RoleServer, rpc.KindProxy)
+	// ReadChangeFeeds filters one result of ListChangeKeys for many users at once. As in any forwarded read, the
 	// proxy states their identities and the catalog applies their grants.
 	ReadChangeFeeds = rpc.NewMethod[ReadChangeFeedsRequest, ReadChangeFeedsResponse](
 		403, "ReadChangeFeeds", rpc.RoleServer, rpc.KindProxy)

@@ -384,7 +384,7 @@ func (x *ChangePage) GetEndPosition() uint64 {
 	return 0
 }
 
-type WaitForChangeKeysRequest struct {
+type ListChangeKeysRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If absent, the response has only the end of the log.
 	AfterPosition *uint64 `protobuf:"varint,1,opt,name=after_position,json=afterPosition,proto3,oneof" json:"after_position,omitempty"`
@@ -392,20 +392,20 @@ type WaitForChangeKeysRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WaitForChangeKeysRequest) Reset() {
-	*x = WaitForChangeKeysRequest{}
+func (x *ListChangeKeysRequest) Reset() {
+	*x = ListChangeKeysRequest{}
 	mi := &file_internal_model_protocol_changes_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WaitForChangeKeysRequest) String() string {
+func (x *ListChangeKeysRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WaitForChangeKeysRequest) ProtoMessage() {}
+func (*ListChangeKeysRequest) ProtoMessage() {}
 
-func (x *WaitForChangeKeysRequest) ProtoReflect() protoreflect.Message {
+func (x *ListChangeKeysRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_model_protocol_changes_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -417,12 +417,12 @@ func (x *WaitForChangeKeysRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WaitForChangeKeysRequest.ProtoReflect.Descriptor instead.
-func (*WaitForChangeKeysRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ListChangeKeysRequest.ProtoReflect.Descriptor instead.
+func (*ListChangeKeysRequest) Descriptor() ([]byte, []int) {
 	return file_internal_model_protocol_changes_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *WaitForChangeKeysRequest) GetAfterPosition() uint64 {
+func (x *ListChangeKeysRequest) GetAfterPosition() uint64 {
 	if x != nil && x.AfterPosition != nil {
 		return *x.AfterPosition
 	}
@@ -765,8 +765,8 @@ const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	"ChangePage\x12*\n" +
 	"\achanges\x18\x01 \x03(\v2\x10.cowstore.ChangeR\achanges\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
-	"\fend_position\x18\x03 \x01(\x04R\vendPosition\"Y\n" +
-	"\x18WaitForChangeKeysRequest\x12*\n" +
+	"\fend_position\x18\x03 \x01(\x04R\vendPosition\"V\n" +
+	"\x15ListChangeKeysRequest\x12*\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04H\x00R\rafterPosition\x88\x01\x01B\x11\n" +
 	"\x0f_after_position\"<\n" +
 	"\n" +
@@ -806,17 +806,17 @@ func file_internal_model_protocol_changes_proto_rawDescGZIP() []byte {
 var file_internal_model_protocol_changes_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_model_protocol_changes_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_model_protocol_changes_proto_goTypes = []any{
-	(Change_Kind)(0),                 // 0: cowstore.Change.Kind
-	(*Change)(nil),                   // 1: cowstore.Change
-	(*ListChangesRequest)(nil),       // 2: cowstore.ListChangesRequest
-	(*ChangePage)(nil),               // 3: cowstore.ChangePage
-	(*WaitForChangeKeysRequest)(nil), // 4: cowstore.WaitForChangeKeysRequest
-	(*ChangeKeys)(nil),               // 5: cowstore.ChangeKeys
-	(*ChangeFeed)(nil),               // 6: cowstore.ChangeFeed
-	(*ReadChangeFeedsRequest)(nil),   // 7: cowstore.ReadChangeFeedsRequest
-	(*ChangeFeedPage)(nil),           // 8: cowstore.ChangeFeedPage
-	(*ReadChangeFeedsResponse)(nil),  // 9: cowstore.ReadChangeFeedsResponse
-	(FileType)(0),                    // 10: cowstore.FileType
+	(Change_Kind)(0),                // 0: cowstore.Change.Kind
+	(*Change)(nil),                  // 1: cowstore.Change
+	(*ListChangesRequest)(nil),      // 2: cowstore.ListChangesRequest
+	(*ChangePage)(nil),              // 3: cowstore.ChangePage
+	(*ListChangeKeysRequest)(nil),   // 4: cowstore.ListChangeKeysRequest
+	(*ChangeKeys)(nil),              // 5: cowstore.ChangeKeys
+	(*ChangeFeed)(nil),              // 6: cowstore.ChangeFeed
+	(*ReadChangeFeedsRequest)(nil),  // 7: cowstore.ReadChangeFeedsRequest
+	(*ChangeFeedPage)(nil),          // 8: cowstore.ChangeFeedPage
+	(*ReadChangeFeedsResponse)(nil), // 9: cowstore.ReadChangeFeedsResponse
+	(FileType)(0),                   // 10: cowstore.FileType
 }
 var file_internal_model_protocol_changes_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Change.kind:type_name -> cowstore.Change.Kind

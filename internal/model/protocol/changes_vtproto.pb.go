@@ -255,7 +255,7 @@ func (m *ChangePage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *WaitForChangeKeysRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *ListChangeKeysRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -268,12 +268,12 @@ func (m *WaitForChangeKeysRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *WaitForChangeKeysRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *ListChangeKeysRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *WaitForChangeKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *ListChangeKeysRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -679,7 +679,7 @@ func (m *ChangePage) SizeVT() (n int) {
 	return n
 }
 
-func (m *WaitForChangeKeysRequest) SizeVT() (n int) {
+func (m *ListChangeKeysRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1438,7 +1438,7 @@ func (m *ChangePage) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *WaitForChangeKeysRequest) UnmarshalVT(dAtA []byte) error {
+func (m *ListChangeKeysRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -1461,10 +1461,10 @@ func (m *WaitForChangeKeysRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: WaitForChangeKeysRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: ListChangeKeysRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: WaitForChangeKeysRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: ListChangeKeysRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

@@ -32,7 +32,6 @@ var (
 		ListDirectory.Descriptor: ForwardIdempotent,
 		ListHistory.Descriptor:   ForwardIdempotent,
 		ListChanges.Descriptor:   ForwardIdempotent,
-		WatchChanges.Descriptor:  ForwardLongPoll,
 
 		Commit.Descriptor:             ForwardMutation,
 		Merge.Descriptor:              ForwardMutation,

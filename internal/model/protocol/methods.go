@@ -103,7 +103,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
 		AuthorizeUpload.Descriptor,
-		ListChanges.Descriptor, WatchChanges.Descriptor, WaitForChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
+		ListChanges.Descriptor, WatchChanges.Descriptor, ListChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
 		return true
 	}
 	return false
