@@ -57,8 +57,6 @@ type Machine struct {
 	flushErrors chan error
 	// tx is reused by every Apply.
 	tx Tx
-	// speculation is nil or follows the last batch. storage.writerMutex guards it.
-	speculation *speculation
 	// isSpeculable is indexed by command ID.
 	isSpeculable [256]bool
 	stagedFiles  []string
@@ -169,6 +167,7 @@ func (m *Machine) Close() error {
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
 	defer m.prefetcher.recordBatch(time.Now())
+	m.prefetchBacklog(commands)
 	var results []any
 	lastIndex := firstIndex + uint64(len(commands)) - 1
 	m.applyBatch(lastIndex, metadata, func() { results = m.executeCommands(firstIndex, commands) })

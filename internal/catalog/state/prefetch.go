@@ -10,7 +10,10 @@ import (
 
 const (
 	prefetchWorkerCount = 8
-	prefetchQueueLength = 4096
+	// prefetchQueueLength exceeds the number of commits in one batch of the log.
+	prefetchQueueLength = 16384
+	// minBacklogLength exceeds the commits that a leader admits at once.
+	minBacklogLength = 2048
 	// A large command delays all others, so it is prefetched in a state of any size.
 	largeCommandSize = 32 << 10
 	// So is every command while the applier has been busy for over two thirds of the last loadPeriod.
@@ -38,6 +41,16 @@ func (m *Machine) Prefetch(command []byte) {
 		select {
 		case p.commands <- command:
 		default:
+		}
+	}
+}
+
+// prefetchBacklog prefetches a batch of the log that a replica replays after a restart, or of one that it lags behind.
+// No Prefetch preceded the first, and the second overflowed the queue.
+func (m *Machine) prefetchBacklog(commands [][]byte) {
+	if len(commands) >= minBacklogLength {
+		for _, command := range commands {
+			m.Prefetch(command)
 		}
 	}
 }

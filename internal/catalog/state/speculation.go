@@ -22,9 +22,11 @@ type speculation struct {
 	index   uint64
 	command []byte
 	result  result
+	// deferredEffects cannot be rolled back, so they wait for the command's entry.
+	deferredEffects []func()
 }
 
-// AllowSpeculation declares that the command's apply function changes nothing that Tx.Try cannot roll back.
+// AllowSpeculation declares that the command's apply function has no effect other than through its Tx.
 func (c Command[Request, Response]) AllowSpeculation(machine *Machine) {
 	machine.isSpeculable[c.id] = true
 }
@@ -61,25 +63,29 @@ func (m *Machine) Speculate(index uint64, announcement []byte) {
 	tx := m.beginBatch()
 	defer tx.release()
 	if command := announcement[1:]; tx.view.Revision() == index {
-		m.speculation = &speculation{index + 1, command, m.executeCommand(index+1, command)}
+		tx.speculation = &speculation{index: index + 1, command: command}
+		tx.speculation.result = m.executeCommand(index+1, command)
 	}
 }
 
 // adoptSpeculation returns the result of command at index if it has been executed. It requires writerMutex.
 func (m *Machine) adoptSpeculation(index uint64, command []byte) (_ result, isAdopted bool) {
-	executed := m.speculation
+	executed := m.tx.speculation
 	if executed == nil || executed.index != index || !bytes.Equal(executed.command, command) {
 		m.discardSpeculation()
 		return result{}, false
 	}
-	m.speculation = nil
+	m.tx.speculation = nil
+	for _, effect := range executed.deferredEffects {
+		effect()
+	}
 	return executed.result, true
 }
 
 // discardSpeculation requires writerMutex.
 func (m *Machine) discardSpeculation() {
-	if m.speculation != nil {
+	if m.tx.speculation != nil {
 		m.tx.rollBack(0)
-		m.speculation = nil
+		m.tx.speculation = nil
 	}
 }

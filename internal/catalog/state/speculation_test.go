@@ -35,7 +35,7 @@ func TestSpeculationChangesNoStateOrResult(t *testing.T) {
 		case 0:
 			applyCommands(nil)
 			speculating.Speculate(index, announcement)
-			require.Nil(t, speculating.speculation)
+			require.Nil(t, speculating.tx.speculation)
 		case 1:
 			applyCommands(drawCommand())
 		case 2:
@@ -60,6 +60,7 @@ func TestAnnouncedCommandIsExecutedOnce(t *testing.T) {
 	largeCommand := NewCommand[wrapperspb.BytesValue, number](2, "Large")
 	largeCommand.Register(machine, func(tx *Tx, _ *wrapperspb.BytesValue) (*number, error) {
 		executionCount++
+		tx.RecordEvent(7, 0)
 		return &number{Value: tx.Revision()}, nil
 	})
 	command, err := largeCommand.Encode(&wrapperspb.BytesValue{Value: make([]byte, minAnnouncedSize)})
@@ -73,7 +74,12 @@ func TestAnnouncedCommandIsExecutedOnce(t *testing.T) {
 	require.True(t, machine.IsAnnouncement(announcement))
 	machine.Apply(2, [][]byte{announcement}, nil)
 	machine.Speculate(2, announcement)
+	database := NewDatabase(machine, nil)
+	event, _ := database.FindEvent(7)
+	require.Zero(t, event)
 	results := machine.Apply(3, [][]byte{command}, nil)
 	require.EqualValues(t, 3, results[0].(result).response.(*number).Value)
 	require.Equal(t, 1, executionCount)
+	event, _ = database.FindEvent(7)
+	require.EqualValues(t, 3, event.Revision)
 }
