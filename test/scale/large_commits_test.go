@@ -1,0 +1,74 @@
+package scale_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+// BenchmarkLargeCommitBurst reports the latency of small commits and lookups, through proxies, while 64 clients each
+// commit 10,000 clones at once.
+func BenchmarkLargeCommitBurst(b *testing.B) {
+	const largeCommitCount, fileCount = 64, limits.MaxOperationsPerCommit
+	cluster := clustertest.Start(b, devcluster.Options{CatalogCount: 3, BlockServerCount: 3, ProxyCount: 2})
+	cluster.WaitUntilHealthy(b)
+	clients := make([]*cowstore.Client, clientCount+largeCommitCount)
+	for index := range clients {
+		clients[index] = cluster.Dial(b, cowstore.WithTimeout(stepTimeout))
+	}
+	cloneFiles := func(client *cowstore.Client, directory string, count int) error {
+		_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) (err error) {
+			for file := 0; file < count && err == nil; file++ {
+				err = transaction.Copy("/source", directory+"/"+formatFileName(uint64(file)))
+			}
+			return err
+		})
+		return err
+	}
+	cluster.MustRun(b, "put", "/dev/null", "/source")
+	require.NoError(b, cloneFiles(clients[0], "/files", fileCount))
+	workload := load.Workload{
+		Publish: func(_ context.Context, worker *load.Worker) (int64, error) {
+			return 0, cloneFiles(clients[worker.Index%clientCount], fmt.Sprint("/small/", worker.Random.Uint64()), 1)
+		},
+		Read: func(_ context.Context, worker *load.Worker) (int64, error) {
+			path := "/files/" + formatFileName(worker.Random.Uint64N(fileCount))
+			_, err := clients[worker.Index%clientCount].Stat(b.Context(), path)
+			return 0, err
+		},
+	}
+	measureLatency(b, "control", workload, func() { time.Sleep(*loadDuration) })
+	measureLatency(b, "burst", workload, func() {
+		var group errgroup.Group
+		for index, client := range clients[clientCount:] {
+			group.Go(func() error { return cloneFiles(client, fmt.Sprint("/large/", index), fileCount) })
+		}
+		require.NoError(b, group.Wait())
+	})
+}
+
+// measureLatency reports the duration of step, and the latencies of workload at commitRate meanwhile.
+func measureLatency(b *testing.B, name string, workload load.Workload, step func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	reports := make(chan load.Report, 1)
+	go func() { reports <- load.Run(ctx, workload, load.Options{Duration: stepTimeout, Rate: *commitRate}) }()
+	measureStep(b, name, step)
+	cancel()
+	report := <-reports
+	reportMetric(b, report.PublishP50Milliseconds, name+"-commit-p50-ms")
+	reportMetric(b, report.PublishP99Milliseconds, name+"-commit-p99-ms")
+	reportMetric(b, report.ReadP50Milliseconds, name+"-lookup-p50-ms")
+	reportMetric(b, report.ReadP99Milliseconds, name+"-lookup-p99-ms")
+	reportMetric(b, float64(report.ErrorCount), name+"-errors")
+}
