@@ -23,7 +23,7 @@ import (
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges`,
+		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog proxy":                               `GetRoutes`,
@@ -47,7 +47,7 @@ var methodsByCallers = map[string]string{
 	"block-server removed unlisted":       `SendServerHeartbeat`,
 	"block-server removed unlisted proxy": `ListRevocations`,
 	"catalog proxy":                       `SendKeepaliveSummary`,
-	"proxy":                               `AwaitCredits RegisterProxy ReadChangeFeeds WaitForChangeKeys`,
+	"proxy":                               `AwaitCredits RegisterProxy ReadChangeFeeds ListChangeKeys`,
 }
 
 const methodIDCount = 512

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -17,11 +18,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+var benchmarkLevel = flag.Uint("level", uint(feature.SupportedLevel), "feature level of the benchmarks")
+
 // newBenchmarkClient runs the service and the state machine on disk, without consensus.
 func newBenchmarkClient(b *testing.B) *client {
 	b.ReportAllocs()
 	options := state.Options{FS: vfs.Default, Directory: b.TempDir()}
-	return openFixture(b, feature.SupportedLevel, options).newClient("alice")
+	return openFixture(b, feature.Level(*benchmarkLevel), options).newClient("alice")
 }
 
 // BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an

@@ -176,6 +176,7 @@ func BenchmarkStudioLog(b *testing.B) {
 		b.ReportMetric(float64(readClock(b, unix.CLOCK_PROCESS_CPUTIME_ID)-processStart)/float64(b.N), "process-ns/op")
 		b.StopTimer()
 		require.Equal(b, log.lastID, query(alice.fixture, lastID.Get), "a commit was refused")
-		require.Less(b, countRows(alice.fixture, purgeQueue.tasks), 2*purgeEpochs*publishesPerEpoch, "purges lag")
+		taskCount := countRows(alice.fixture, purgeQueue.tasks) + countRows(alice.fixture, changeTasks)
+		require.Less(b, taskCount, 2*purgeEpochs*publishesPerEpoch, "purges lag")
 	})
 }
