@@ -3,6 +3,7 @@ package cowstore
 import (
 	"context"
 	"os"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
@@ -25,11 +26,14 @@ type Client struct {
 	options clientOptions
 	// connection is nil if WithRuntime supplied the network.
 	connection *connection.Connection
-	catalog    *catalogclient.Client
-	blocks     *blockio.Client
-	content    *content.Client
-	session    *session.Session
-	limiter    *admission.Limiter
+	// stopFollowing is nil unless followSimulatedMembership has started.
+	stopFollowing context.CancelFunc
+
+	catalog *catalogclient.Client
+	blocks  *blockio.Client
+	content *content.Client
+	session *session.Session
+	limiter *admission.Limiter
 	// outage is nil if WithTimeout was given.
 	outage *outage.Waiter
 }
@@ -61,6 +65,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		c.catalog.TrackBlockServers()
 	} else {
 		c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
+		c.followSimulatedMembership()
 	}
 	c.limiter = admission.NewLimiter(parsed.scheduler, queueTimeout, c.catalog.GetRetryBudget())
 	if !parsed.hasTimeout {
@@ -84,6 +89,16 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	return c, nil
 }
 
+// followSimulatedMembership does what connection.Open does, if the Caller of WithRuntime has a saved list of proxies.
+func (c *Client) followSimulatedMembership() {
+	if saved, ok := c.options.caller.(interface{ LoadProxies() []*protocol.Proxy }); ok {
+		c.catalog.UseProxies(saved.LoadProxies())
+		ctx, cancel := context.WithCancel(context.Background())
+		c.stopFollowing = cancel
+		c.options.scheduler.Go(func() { c.catalog.FollowMembership(ctx, time.Minute) })
+	}
+}
+
 // Close releases the client's lease and closes its connections. Transactions that are still open are aborted. If the
 // catalog cannot be reached, the lease expires by itself and Close still succeeds.
 func (c *Client) Close() error {
@@ -92,6 +107,8 @@ func (c *Client) Close() error {
 	c.session.Close()
 	if c.connection != nil {
 		c.connection.Close()
+	} else if c.stopFollowing != nil {
+		c.stopFollowing()
 	}
 	return nil
 }

@@ -2,6 +2,9 @@ package simulation
 
 import (
 	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
@@ -79,6 +82,17 @@ var (
 	eventDoubleDamage          = declareRace("repair: two damage faults overlap")
 )
 
+// forwardingEvents are counted when a node has executed a request from a proxy.
+var forwardingEvents = map[*rpc.Descriptor]string{
+	protocol.Commit.Descriptor:     declareRace("proxy: forwards a commit"),
+	protocol.Merge.Descriptor:      declareRace("proxy: forwards a merge"),
+	protocol.Lookup.Descriptor:     declareRace("proxy: forwards a lookup"),
+	protocol.RenewLease.Descriptor: declareRace("proxy: forwards a renewal"),
+	protocol.PutBlocks.Descriptor:  declareRace("proxy: forwards a put"),
+	protocol.GetBlock.Descriptor:   declareRace("proxy: forwards a get"),
+	protocol.SetLocks.Descriptor:   declareRace("proxy: forwards a lock request"),
+}
+
 func declareRace(name string) string {
 	races = append(races, name)
 	return name
@@ -87,7 +101,7 @@ func declareRace(name string) string {
 // listEvents returns the name of every fault, operation and race.
 func listEvents() []string {
 	var names []string
-	for _, kind := range slices.Concat(faults, catalogFaults) {
+	for _, kind := range slices.Concat(faults, catalogFaults, proxyFaults) {
 		names = append(names, faultPrefix+kind.name)
 	}
 	for _, kind := range slices.Concat(operations, contendedOperations) {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"flag"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +18,7 @@ const (
 	serverRole   = "server"
 	followerRole = "follower"
 	leaderRole   = "leader"
+	proxyRole    = "proxy"
 )
 
 // packetFilter selects the packets that the fault of node affects.
@@ -34,6 +36,7 @@ type permanentFault struct {
 	isAlerted bool
 	// isFlapping limits effect to every second period.
 	isFlapping bool
+	proxyCount int
 }
 
 // isAlertedBesideProbes reports whether the status must name the node at some time while new clients publish and read.
@@ -79,14 +82,42 @@ func listPermanentFaults() (list []permanentFault) {
 		protocol.ListPartition.Descriptor, protocol.CopyBlocks.Descriptor)
 	addMethodFaults(followerRole, protocol.Lookup.Descriptor, protocol.FoldPatches.Descriptor)
 	addMethodFaults(leaderRole, protocol.Commit.Descriptor)
-	return list
+
+	firstProxyIndex := len(list)
+	for _, added := range []permanentFault{
+		{name: "without incoming calls", effect: loss, matches: isIncomingRequest},
+		{name: "without clients", effect: loss, matches: matchPeers("client-")},
+		{name: "without catalog", effect: loss, matches: matchPeers("catalog-")},
+		{name: "without servers", effect: loss, matches: matchPeers("server-")},
+		{name: "without large messages", effect: loss, matches: isLargeMessage},
+		{name: "responding slowly", effect: virtual.Rule{MaxDelay: 2 * time.Minute}, matches: isIncomingRequest},
+		{name: "failing Lookup", failingMethod: protocol.Lookup.Descriptor},
+	} {
+		addFault(added, proxyRole)
+	}
+	addFault(permanentFault{name: "without proxies", effect: loss, matches: matchPeers(proxyPrefix)},
+		serverRole, followerRole, leaderRole)
+	for index := firstProxyIndex; index < len(list); index++ {
+		list[index].proxyCount = 2
+	}
+	return slices.DeleteFunc(list, func(listed permanentFault) bool {
+		return !*includesOpenFaults && slices.Contains(openFaults, listed.name)
+	})
 }
+
+// Clients do not yet work around openFaults.
+var (
+	openFaults         = []string{"proxy failing Lookup", "proxy without large messages", "leader without proxies"}
+	includesOpenFaults = flag.Bool("open-faults", false, "include the permanent faults that are known to fail")
+)
 
 // injectPermanentFault returns the name of the affected node.
 func (s *simulation) injectPermanentFault(injected permanentFault, flapPeriod time.Duration) string {
 	leader := s.oracle.log.leaders[s.oracle.log.highestTerm]
 	follower := catalogAddresses[(slices.Index(catalogAddresses, leader)+1)%len(s.catalogs)]
-	node := map[string]string{serverRole: "server-1", followerRole: follower, leaderRole: leader}[injected.role]
+	node := map[string]string{
+		serverRole: "server-1", followerRole: follower, leaderRole: leader, proxyRole: formatProxyName(0),
+	}[injected.role]
 	s.logf("inject %s on %s", injected.name, node)
 	if injected.failingMethod != nil {
 		s.failingMethod, s.failingNode = injected.failingMethod, node

@@ -103,6 +103,10 @@ func (s *simulation) injectFaults(ctx context.Context) {
 		if hasCatalogFaults {
 			s.injectSeries(catalogFaults, s.DrawDuration(15*time.Minute, time.Hour))
 		}
+	}, func(context.Context) {
+		if s.initialProxyCount > 0 && s.DrawBool(0.8) {
+			s.injectSeries(proxyFaults, s.DrawDuration(15*time.Minute, 2*time.Hour))
+		}
 	})
 }
 
@@ -152,7 +156,7 @@ func (s *simulation) listClientHosts() (hosts []*host) {
 }
 
 func (s *simulation) listHosts() []*host {
-	return slices.Concat(s.listCatalogHosts(), s.listServerHosts(), s.listClientHosts())
+	return slices.Concat(s.listCatalogHosts(), s.listServerHosts(), s.listClientHosts(), s.proxies)
 }
 
 // pickHosts returns up to count of the candidates that no other fault has reserved.
@@ -203,7 +207,7 @@ func (f *fault) restartHosts(targets []*host, stopHost func(*host), downtime tim
 }
 
 func (f *fault) crashAllServers() bool {
-	hosts := slices.Concat(f.listCatalogHosts(), f.listServerHosts())
+	hosts := slices.Concat(f.listCatalogHosts(), f.listServerHosts(), f.proxies)
 	return f.crashHosts(f.pickHosts(hosts, len(hosts)), f.drawOutage())
 }
 

@@ -163,6 +163,7 @@ func (b *blockServer) startServices() {
 		FS: b.disks[0], Directories: []string{storeDirectory}, Name: b.name, Random: process, Logger: logger,
 	})
 	b.startServer(process, server.Run, new(nodecheck.ClientCounters), server.RegisterHandlers, b.registerWitnessHandlers)
+	process.Go(func() { b.followMembership(process, catalogClient) })
 	b.watchStores(server)
 }
 

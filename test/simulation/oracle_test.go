@@ -139,6 +139,9 @@ func (o *oracle) observeMarking() {
 }
 
 func (o *oracle) observeExchange(exchange virtual.Exchange) {
+	if event := forwardingEvents[exchange.Method]; event != "" {
+		o.countEventIf(isProxy(exchange.Source) && exchange.Err == nil, event)
+	}
 	switch method := exchange.Method; {
 	case method == protocol.GetRoutes.Descriptor && exchange.Err == nil:
 		o.storage.observeRoutes(decodeMessage[protocol.GetRoutesResponse](exchange.ResponseBody).Routes)
@@ -153,7 +156,7 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 	case method == protocol.CopyRelayedBlock.Descriptor && exchange.Err == nil:
 		o.countEventIf(decodeMessage[protocol.RelayRequest](exchange.Body).Depth > 0, eventRelayFromRelay)
 	case method == protocol.ReportLocks.Descriptor && exchange.Err == nil:
-		o.locks.recordReport(exchange.Source)
+		o.locks.recordReport(exchange.Origin)
 	case method == protocol.SetServerState.Descriptor && exchange.Err == nil:
 		o.log.irrevocableIndex = o.log.lastIndex
 	case method == protocol.ScanShard.Descriptor:

@@ -28,7 +28,7 @@ func TestPermanentFault(t *testing.T) {
 				s := newSimulation(seed, getLogOutput())
 				// With one version in each shard, every server marks in every cycle, as in a large cluster.
 				s.maxShardVersions, s.faultDeadline = 1, 6*time.Hour
-				s.initialLevel, s.foundingCatalogCount = feature.SupportedLevel, 3
+				s.initialLevel, s.foundingCatalogCount, s.initialProxyCount = feature.SupportedLevel, 3, injected.proxyCount
 				run, err := s.runScenario(func() { s.runWithPermanentFault(injected) })
 				require.NoError(t, err)
 				require.Positive(t, run.eventCounts[eventBlockFreed])
@@ -93,6 +93,7 @@ func TestStatusFollowsAFault(t *testing.T) {
 			t.Parallel()
 			s := newSimulation(*firstSeed, getLogOutput())
 			s.initialLevel, s.foundingCatalogCount, s.pollInterval, s.faultDeadline = feature.SupportedLevel, 3, 0, 0
+			s.initialProxyCount = injected.proxyCount
 			_, err := s.runScenario(func() { s.checkStatusAroundFault(injected) })
 			require.NoError(t, err)
 		})

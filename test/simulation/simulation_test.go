@@ -39,6 +39,9 @@ type simulation struct {
 	blockServers []*blockServer
 	clients      []*client
 	triggers     []*trigger
+	// proxies omits the removed ones, which createdProxyCount includes.
+	proxies           []*host
+	createdProxyCount int
 	// temporaryClients exit after one operation. Only faults of the whole network affect them.
 	temporaryClients []*client
 	// The handler of failingMethod on failingNode returns an internal error.
@@ -64,6 +67,7 @@ type simulation struct {
 	pollInterval                      time.Duration
 	maxShardVersions, maxBufferedKeys int
 	rackCount, replicasPerStore       int
+	initialProxyCount                 int
 	// A small storeCapacity causes frequent compaction and rebalancing.
 	storeCapacity int64
 	// faultDeadline is the time at which the faults and the workload end.
@@ -97,6 +101,7 @@ func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	s.foundingCatalogCount = pickRandom(s.Random, 1, 3, 3, 3)
 	s.maxLogSize = pickRandom(s.Random, 32<<10, 128<<10)
 	s.rejoinTimeout = pickRandom(s.Random, 300*time.Millisecond, 3*time.Second)
+	s.initialProxyCount = pickRandom(s.Random, 0, 1, 2, 2, 3)
 	return s
 }
 
@@ -113,7 +118,10 @@ func (s *simulation) runScenario(scenario func()) (*recorder, error) {
 func (s *simulation) runPhases() {
 	s.startCluster(4)
 	if s.initialLevel < feature.SupportedLevel {
-		s.control.Go(s.finalizeUpgrade)
+		s.control.Go(func() {
+			s.finalizeUpgrade()
+			s.addProxies()
+		})
 	}
 	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
 	s.checkRecovery(s.findDivergence)
@@ -123,6 +131,9 @@ func (s *simulation) runPhases() {
 func (s *simulation) startCluster(minServerCount int) {
 	for range s.foundingCatalogCount {
 		s.addCatalog()
+	}
+	if s.initialLevel == feature.SupportedLevel {
+		s.addProxies()
 	}
 	for range minServerCount + s.Random.IntN(3) {
 		s.addBlockServer()
@@ -143,8 +154,11 @@ func (s *simulation) startCluster(minServerCount int) {
 func (s *simulation) observeExchange(exchange virtual.Exchange) {
 	s.traceExchange(exchange)
 	s.checkRequestRate(exchange.Packet)
-	s.oracle.observeExchange(exchange)
-	s.fireTriggers(exchange)
+	// The oracle and the triggers see a forwarded request at the node that executes it.
+	if !isProxy(exchange.Destination) {
+		s.oracle.observeExchange(exchange)
+		s.fireTriggers(exchange)
+	}
 }
 
 // sleepWithinFaultPhase makes process sleep for duration, but not past faultDeadline.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
@@ -88,9 +87,9 @@ func (s *simulation) runTemporaryClient(run func(*operation)) {
 func (s *simulation) startClient(name string) *client {
 	added := &client{host: host{simulation: s, name: name}}
 	added.boot = func() {
-		caller, _ := s.connectProcess(added.process, rpc.RoleAdmin)
 		options := []cowstore.Option{
-			cowstore.WithRuntime(added.process, caller), cowstore.WithLogger(s.newLogger(added.process)),
+			cowstore.WithRuntime(added.process, s.newWorkstationCaller(added.process)),
+			cowstore.WithLogger(s.newLogger(added.process)),
 			cowstore.WithCacheSize(pickRandom[int64](s.Random, 0, 0, 16*blockSize)),
 		}
 		// Only a short timeout makes unknown outcomes frequent.

@@ -43,6 +43,8 @@ type Rule struct {
 // Exchange is a request that a server has executed.
 type Exchange struct {
 	Packet
+	// Origin is the host for which Source has forwarded the request, or else Source.
+	Origin                      string
 	Body, Payload, ResponseBody []byte
 	Err                         error
 }
@@ -147,6 +149,7 @@ type call struct {
 	*caller
 	request       Packet
 	body, payload []byte
+	envelope      rpc.Envelope
 	server        listener
 	timeout       time.Duration
 
@@ -167,6 +170,7 @@ func (c *caller) Call(
 	sent := &call{
 		caller: c, request: Packet{Source: c.process.Name, Destination: address, Method: method}, server: server,
 		body: bytes.Clone(body), payload: bytes.Join(payload, nil), timeout: defaultCallTimeout, answered: sched.NewSignal(),
+		envelope: rpc.GetEnvelope(ctx),
 	}
 	sent.request.Size = len(sent.body) + len(sent.payload)
 	if err := c.findRefusal(sent.request); err != nil {
@@ -212,12 +216,15 @@ func (c *call) serveRequest() {
 }
 
 func (c *call) executeRequest() (rpc.Message, error) {
-	ctx := rpc.WithResponder(rpc.WithPeer(context.Background(), c.identity), c)
+	ctx := rpc.WithResponder(c.envelope.Open(rpc.WithPeer(context.Background(), c.identity)), c)
 	ctx, cancel := c.server.process.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	response, err := c.server.mux.Dispatch(ctx, c.request.Method.ID, c.body, c.payload)
 	c.server.process.exitIfKilled()
-	c.observe(Exchange{Packet: c.request, Body: c.body, Payload: c.payload, ResponseBody: response.Body, Err: err})
+	c.observe(Exchange{
+		Packet: c.request, Origin: rpc.GetPeer(ctx).Name, Body: c.body, Payload: c.payload, ResponseBody: response.Body,
+		Err: err,
+	})
 	if err != nil {
 		return rpc.Message{}, errcode.Convert(err)
 	}
