@@ -1,7 +1,12 @@
 package upgrade_test
 
 import (
+	"errors"
+	"fmt"
+	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,9 +36,21 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.3.0")
 	require.Contains(t, f.requireLevel(2).Clients, struct{ Name, Release string }{"old-client", previousName})
 
+	proxyHost := fmt.Sprintf("127.68.%d.%d", os.Getpid()>>8&0xff, os.Getpid()&0xff)
+	f.runCommands(current, fmt.Sprintf("init proxy p1 --dir . --address %s:7420 --metrics-address %[1]s:0", proxyHost))
+	const runProxy = "proxy run --config p1/node.toml"
+	for _, commandLine := range []string{runProxy, "log /", "config set direct_transfer_size=1MiB"} {
+		f.requireFailure(current, commandLine, exitFailure, "requires feature level 3.*cowstore upgrade finalize")
+	}
+
 	stopPreviousLoad()
 	f.runCommands(current, "upgrade finalize --timeout 2m")
 	f.requireLevel(3)
+	proxy := f.newCommand(current, runProxy)
+	require.NoError(t, proxy.Start())
+	defer func() { require.NoError(t, errors.Join(proxy.Process.Signal(syscall.SIGTERM), proxy.Wait())) }()
+	f.waitUntil("the proxy is listed", func() bool { return strings.Contains(f.runCommands(current, "proxy ls"), "p1") })
+	require.Contains(t, f.runCommands(current, "mkdir /first/finalized", "log /first"), "/first/finalized")
 	require.NotContains(t, f.runCommands(current, "status --wait --json"), unfinalizedAlert)
 	f.compareReplicas()
 	for _, written := range datasets {
