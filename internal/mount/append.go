@@ -71,7 +71,7 @@ func (v *volume) limitAppendBacklog(n *kernelInode, threadID int) (hasWaited boo
 	d := n.draft
 	if !n.save.HasOnlyAppends() || d.file == nil ||
 		d.size-d.changes.baseSize < max(2*d.flushedAppendSize, maxRequestSize, int64(d.staged.blockSize)) ||
-		n.appendCalls.continuesSmallCall(v.processes, threadID) {
+		n.requests.appendCalls.continuesSmallCall(v.processes, threadID) {
 		return false
 	}
 	// The file keeps its writes after a transient error, and the commit reports any other.
@@ -89,7 +89,7 @@ func (v *volume) prepareAppend(n *kernelInode, threadID, length int) error {
 			return syscall.EINTR
 		}
 	}
-	n.appendCalls.recordRequest(v.processes, threadID, length)
+	n.requests.appendCalls.recordRequest(v.processes, threadID, length)
 	return nil
 }
 

@@ -72,9 +72,9 @@ func (c *appendCalls) recordRequest(processes process.CallInspector, threadID, l
 
 // lockBetweenAppends locks n at a time when no system call has appended only a part of its data to n.
 func (v *volume) lockBetweenAppends(n *kernelInode) (unlock func()) {
-	n.appendCalls.startMutex.Lock()
-	defer n.appendCalls.startMutex.Unlock()
-	for n.appendCalls.last.Load().isRunning(v.processes) {
+	n.requests.appendCalls.startMutex.Lock()
+	defer n.requests.appendCalls.startMutex.Unlock()
+	for n.requests.appendCalls.last.Load().isRunning(v.processes) {
 		time.Sleep(process.RescanInterval)
 	}
 	n.mutex.Lock()

@@ -61,7 +61,7 @@ func (h *attributeHandler) fillAttributes(in *fuse.GetAttrIn, out *fuse.AttrOut)
 }
 
 func (n *kernelInode) getAttributeTimeout() time.Duration {
-	if n.isDirectory() || n.redirection.Load() != nil {
+	if n.isDirectory() || n.reopens.redirection.Load() != nil {
 		return 0
 	}
 	return attributeTimeout
@@ -71,7 +71,7 @@ func (n *kernelInode) getAttributeTimeout() time.Duration {
 func (n *kernelInode) touchDirectory() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.entriesChangedAt = time.Now()
+	n.directory.entriesChangedAt = time.Now()
 }
 
 func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
@@ -82,10 +82,10 @@ func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 		Ino: n.inodeNumber, Size: size, Blocks: (n.getAllocatedSize(size) + sectorSize - 1) / sectorSize,
 		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
 	}
-	if !n.save.IsUnlinked() && !n.isRemoved {
+	if !n.save.IsUnlinked() && !n.locking.isRemoved {
 		attributes.Nlink = 1
 	}
-	modified := cmp.Or(n.entriesChangedAt, n.info.ModifiedTime)
+	modified := cmp.Or(n.directory.entriesChangedAt, n.info.ModifiedTime)
 	changed := n.getChangedTime()
 	attributes.SetTimes(&modified, &modified, &changed)
 	return attributes
@@ -157,7 +157,7 @@ func (h *attributeHandler) changeAttribute(
 	if err := h.watchdog.checkPending(requestID); err != nil {
 		return err
 	}
-	if n.showsReplacement.Load() {
+	if n.reopens.showsReplacement.Load() {
 		return syscall.ESTALE
 	}
 	info := n.info
@@ -167,7 +167,7 @@ func (h *attributeHandler) changeAttribute(
 	info.ChangedTime = time.Now()
 	if n.draft != nil {
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
-		n.attributeEdits = append(n.attributeEdits, apply)
+		n.draft.attributeEdits = append(n.draft.attributeEdits, apply)
 	} else if !n.save.IsUnlinked() {
 		encodedLog := encodeTouchedWriteLog(n.info, info.ModifiedTime)
 		if entry, err := h.commitAttribute(n, change, encodedLog); err == nil {
@@ -181,7 +181,7 @@ func (h *attributeHandler) changeAttribute(
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
 	}
-	n.info, n.entriesChangedAt = info, time.Time{}
+	n.info, n.directory.entriesChangedAt = info, time.Time{}
 	return nil
 }
 

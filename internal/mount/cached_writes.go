@@ -45,7 +45,7 @@ func (r *pageReads) takeOverlap(written cowstore.Range) bool {
 
 // dropPages invalidates all pages and the attributes of n.
 func (v *volume) dropPages(n *kernelInode) {
-	r := &n.pageReads
+	r := &n.cache.reads
 	r.mutex.Lock()
 	earlierCount := r.totalCount
 	r.mutex.Unlock()

@@ -25,8 +25,8 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 			return h.convertError(err)
 		}
 	}
-	n.closeMutex.Lock()
-	defer n.closeMutex.Unlock()
+	n.requests.closeMutex.Lock()
+	defer n.requests.closeMutex.Unlock()
 	isLast := h.detectLastClose(handle, closer)
 	if isLast {
 		waitForExitingSupervisors(n)
@@ -37,7 +37,7 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 
 func (v *volume) recordFlush(handle *fileHandle, threadID int) (closer save.Closer, mayBeLast bool) {
 	n := handle.inode
-	n.flushCount.Add(1)
+	n.requests.flushCount.Add(1)
 	state, err := v.processes.InspectThread(threadID)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -52,7 +52,7 @@ func (v *volume) detectLastClose(handle *fileHandle, closer save.Closer) bool {
 	n.mutex.RUnlock()
 	var holder process.Holder
 	if search != nil {
-		search.File, search.CountFlushes = v.getFileID(n), n.flushCount.Load
+		search.File, search.CountFlushes = v.getFileID(n), n.requests.flushCount.Load
 		if len(search.OtherHandles) > 0 {
 			search.Probe = handleProbe{v, n, search.OtherHandles}
 		}
@@ -85,7 +85,7 @@ func (v *volume) followMappers(n *kernelInode) {
 	defer n.mutex.Unlock()
 	for _, handle := range n.save.ListMappedHandles() {
 		if search := handle.PlanMapperSearch(); search != nil {
-			search.File, search.CountFlushes = v.getFileID(n), n.flushCount.Load
+			search.File, search.CountFlushes = v.getFileID(n), n.requests.flushCount.Load
 			n.mutex.Unlock()
 			holder := v.processes.FollowMapping(search.MappingSearch)
 			n.mutex.Lock()

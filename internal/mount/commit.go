@@ -81,7 +81,7 @@ func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 
 // detectConflict ignores a conflict that a lock can resolve, and does not wait for the catalog.
 func (p *publisher) detectConflict(n *kernelInode) error {
-	if n.draft.isUnresolved || n.usesLocks {
+	if n.draft.isUnresolved || n.locking.usesLocks {
 		return nil
 	}
 	if diversion := n.save.GetDiversion(); diversion != nil {

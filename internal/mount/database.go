@@ -68,7 +68,7 @@ func isDatabaseLock(held cowstore.LockInfo) bool {
 // isDatabaseFile reports whether n is a file of a database that the process uses in WAL mode. It requires n's mutex.
 func (v *volume) isDatabaseFile(n *kernelInode, processID int) bool {
 	_, name := v.inodes.getLocation(n)
-	return (n.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
+	return (n.locking.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
 		len(v.listRangeHolders(processID, v.getDatabaseName(n).addSuffix(sharedMemorySuffix))) > 0
 }
 

@@ -52,6 +52,8 @@ type draft struct {
 	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
 	attributeChanges []cowstore.OperationOption
+	// attributeEdits have their effect on an entry.
+	attributeEdits []attributeEdit
 	// writeLog is the value of writeLogAttribute in the next commit, or nil.
 	writeLog []byte
 }
@@ -327,7 +329,7 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	ctx, cancel := context.WithCancel(d.volume.fileCtx)
 	defer cancel()
 	if d.inode.save.IsCancelable() {
-		if d.inode.cancelCommit.Store(&cancel); d.inode.save.IsAbandoned() {
+		if d.inode.requests.cancelCommit.Store(&cancel); d.inode.save.IsAbandoned() {
 			return nil, save.ErrAbandoned
 		}
 	}

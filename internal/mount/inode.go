@@ -24,7 +24,7 @@ const (
 	kindVersion
 )
 
-// inode is one inode of the kernel.
+// kernelInode is one inode of the kernel.
 type kernelInode struct {
 	id uint64
 	// inodeNumber is st_ino, which programs expect not to change while they use a file.
@@ -33,31 +33,13 @@ type kernelInode struct {
 	fileType    cowstore.FileType
 	link        link
 	// identity is cowstore.FileInfo.Identity, which keys locks. It is 0 until a new file is committed.
-	identity atomic.Uint64
-	// cacheGeneration counts the changes that the kernel has not seen. Its cache is current if the two are equal.
-	cacheGeneration, invalidatedGeneration atomic.Uint64
-	pageReads                              pageReads
-	// storeMutex is held for reading while read-ahead stores pages in that cache.
-	storeMutex sync.RWMutex
-	// redirection is the inode of the last redirected handle. The cached size then belongs to neither of the two.
-	redirection atomic.Pointer[kernelInode]
-	// hasSubdirectories means that a directory has been attached to this one.
-	hasSubdirectories atomic.Bool
-
-	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
-	overwrites sync.Map
-	// showsReplacement means that a reopen has moved the inode to the file that replaced its own.
-	showsReplacement atomic.Bool
+	identity  atomic.Uint64
+	cache     pageCache
+	requests  requestState
+	reopens   reopenState
+	directory directoryState
 	// wasOverwritten means that another machine has written over this temporary file.
 	wasOverwritten atomic.Bool
-	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
-	closeMutex  sync.Mutex
-	flushCount  atomic.Uint64
-	appendCalls appendCalls
-	// cancelCommit ends the attempts of the last commit that would publish a save under the file's name.
-	cancelCommit atomic.Pointer[context.CancelFunc]
-	// timedOutAt is when a request on one of the inode's handles last timed out.
-	timedOutAt atomic.Pointer[time.Time]
 
 	// mutex guards the remaining fields. It is held for reading during a read, and for writing during a commit.
 	mutex sync.RWMutex
@@ -65,38 +47,57 @@ type kernelInode struct {
 	info cowstore.FileInfo
 	// refreshedAt is when info was last read from the catalog.
 	refreshedAt time.Time
-	// committedGrowthAtQuotaCheck is the volume's committedGrowth when checkQuota last asked the catalog.
-	committedGrowthAtQuotaCheck int64
-	// attributeEdits have the effect of the draft's attributeChanges.
-	attributeEdits []attributeEdit
 	// commitCount counts this inode's changes to the catalog.
 	commitCount uint64
 	provenance  provenance
 	// save has the handles, and decides what becomes of the draft.
 	save *save.File
-	// reservedPinCount is the inode's share of the volume's pins.
-	reservedPinCount int64
-	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
+	openContent
+	// committedGrowthAtQuotaCheck is the volume's committedGrowth when checkQuota last asked the catalog.
+	committedGrowthAtQuotaCheck int64
+	locking                     lockingState
+}
+
+// openContent is what an inode holds only while it has handles.
+type openContent struct {
+	// reader has the content of info.Version, and extents caches its data extents.
 	reader  *cowstore.Reader
 	extents []cowstore.Range
-	// cacheUpdates are the changes that await an invalidation.
-	cacheUpdates []*cacheUpdate
 	// holeSize is the part of reader's size that st_blocks omits.
 	holeSize atomic.Int64
+	// reservedPinCount is the inode's share of the volume's pins.
+	reservedPinCount int64
 	// draft is nil if the inode has no uncommitted changes.
 	draft *draft
-	// reservedTransaction is set while appends are rebased in a turn.
-	reservedTransaction *cowstore.Transaction
-	// isRemoved means that a lock has found the file removed or replaced.
-	isRemoved bool
-	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
-	usesLocks, usesPOSIXLocks bool
 	// nameLock is held by a new file until its first commit.
 	nameLock *cowstore.NameLock
-	// entriesChangedAt is when an uncommitted file entered or left this directory, unless its entry has changed since.
-	entriesChangedAt time.Time
+	// reservedTransaction is set while appends are rebased in a turn.
+	reservedTransaction *cowstore.Transaction
 	// failedSharedMemory is the content of NAME-shm whose commit has failed (database_failure.go).
 	failedSharedMemory []byte
+}
+
+// requestState orders the concurrent requests on an inode's handles.
+type requestState struct {
+	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
+	closeMutex  sync.Mutex
+	flushCount  atomic.Uint64
+	appendCalls appendCalls
+	// cancelCommit ends the attempts of the last commit that would publish a save under the file's name.
+	cancelCommit atomic.Pointer[context.CancelFunc]
+	// timedOutAt is when one of them last timed out.
+	timedOutAt atomic.Pointer[time.Time]
+}
+
+// directoryState is zero for a file.
+type directoryState struct {
+	// hasSubdirectories means that a directory has been attached to this one.
+	hasSubdirectories atomic.Bool
+	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
+	overwrites sync.Map
+	// entriesChangedAt is when an uncommitted file entered or left it, unless its entry has changed since. The inode's
+	// mutex guards it.
+	entriesChangedAt time.Time
 }
 
 func (v *volume) newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
@@ -159,7 +160,7 @@ func (n *kernelInode) dropDraft() {
 	n.releaseName()
 	if n.draft != nil {
 		n.draft.close()
-		n.draft, n.attributeEdits = nil, nil
+		n.draft = nil
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // registerIdentity records the identity that the catalog has given to n's file. An inode keeps the identity under which
 // it has locks, so that they can be released. For a file, it requires n's mutex.
 func (t *inodeTable) registerIdentity(n *kernelInode, identity uint64) {
-	hasLocks := n.usesLocks && (n.save.GetDiversion() != nil || len(t.locks.listHolders(n)) > 0)
+	hasLocks := n.locking.usesLocks && (n.save.GetDiversion() != nil || len(t.locks.listHolders(n)) > 0)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if old := n.identity.Load(); old == 0 || old != identity && !hasLocks {
@@ -37,7 +37,7 @@ func (t *inodeTable) numberInode(n *kernelInode) {
 // findInodeNumber requires the mutex.
 func (t *inodeTable) findInodeNumber(identity uint64) uint64 {
 	for _, known := range t.byIdentity[identity] {
-		if !known.showsReplacement.Load() {
+		if !known.reopens.showsReplacement.Load() {
 			return known.inodeNumber
 		}
 	}

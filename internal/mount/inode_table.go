@@ -176,7 +176,7 @@ func addLink(n, parent *kernelInode, name string) {
 		parent.link.children = map[string]*kernelInode{}
 	}
 	if n.isDirectory() {
-		parent.hasSubdirectories.Store(true)
+		parent.directory.hasSubdirectories.Store(true)
 	}
 	parent.link.children[name], n.link.parent, n.link.name = n, parent, name
 }

@@ -42,7 +42,7 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 		return nil, h.convertError(err)
 	}
 	if !h.canMapDirectHandles() && n.save.HasWriters() {
-		n.pageReads.addRead(cowstore.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
+		n.cache.reads.addRead(cowstore.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
 	}
 	readAt := n.getContent().ReadAt
 	if n.canReadAhead() && in.Flags&syscall.O_DIRECT == 0 {
@@ -121,9 +121,9 @@ func (h *fileHandler) writeBack(handle *fileHandle, pages []byte, offset int64) 
 func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (update *cacheUpdate, err error) {
 	write := func(d *draft, offset int64) error {
 		update = &cacheUpdate{oldSize: d.size, written: cowstore.Range{Offset: offset, Length: int64(len(data))}}
-		update.mayBeOvertaken = d.inode.pageReads.takeOverlap(update.written) && offset == int64(in.Offset)
+		update.mayBeOvertaken = d.inode.cache.reads.takeOverlap(update.written) && offset == int64(in.Offset)
 		if handle.isDirect || update.mayBeOvertaken {
-			d.inode.cacheUpdates = append(d.inode.cacheUpdates, update)
+			d.inode.cache.updates = append(d.inode.cache.updates, update)
 		}
 		return d.writeAt(data, offset)
 	}

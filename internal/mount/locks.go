@@ -39,6 +39,14 @@ const (
 	localIdentityBase   = versionIdentityBase + identityRangeSize
 )
 
+// lockingState records the lock requests through an inode, whose mutex guards it.
+type lockingState struct {
+	// usesLocks means that there has been one, and usesPOSIXLocks that one was not by flock.
+	usesLocks, usesPOSIXLocks bool
+	// isRemoved means that one has found the file removed or replaced.
+	isRemoved bool
+}
+
 // lockHandler serves flock, POSIX and open file description locks.
 type lockHandler struct {
 	*volume
@@ -220,8 +228,8 @@ func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) 
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.usesLocks = true
-	n.usesPOSIXLocks = n.usesPOSIXLocks || kind == cowstore.LockKindPOSIX
+	n.locking.usesLocks = true
+	n.locking.usesPOSIXLocks = n.locking.usesPOSIXLocks || kind == cowstore.LockKindPOSIX
 	switch {
 	case n.identity.Load() != 0:
 	case n.kind == kindVersion:

@@ -153,7 +153,7 @@ func (r *resolver) refreshInode(
 // setEntry adopts the catalog's entry of an inode without a draft. It requires the mutex.
 func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
 	if !entry.ChangedTime.Equal(n.info.ChangedTime) {
-		n.entriesChangedAt = time.Time{}
+		n.directory.entriesChangedAt = time.Time{}
 	}
 	n.info, n.refreshedAt = entry, time.Now()
 }
@@ -163,10 +163,10 @@ func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
 func (n *kernelInode) mergeEntry(entry cowstore.FileInfo) {
 	n.info.WriteAccess = entry.WriteAccess
 	// A new file inherits no attribute from the entry that it replaces.
-	if n.identity.Load() == 0 {
+	if n.identity.Load() == 0 || n.draft == nil {
 		return
 	}
-	for _, edit := range n.attributeEdits {
+	for _, edit := range n.draft.attributeEdits {
 		// The edit's checks applied to the attributes at the time of its system call.
 		_ = edit(&entry)
 	}

@@ -65,7 +65,7 @@ func (h *openHandler) fillOpen(handle *fileHandle, out *fuse.OpenOut) {
 	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
 	handle.isDirect = handle.isRedirected || handle.prefersDirectIO() && h.canMapDirectHandles()
 	out.Fh, out.OpenFlags = h.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
-	if n := handle.inode; n.invalidatedGeneration.Load() != n.cacheGeneration.Load() {
+	if !handle.inode.cache.isCurrent() {
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
 	}
 	if handle.isDirect {
@@ -239,7 +239,7 @@ func (h *openHandler) joinInode(n *kernelInode, reader **cowstore.Reader, isWrit
 	defer n.mutex.Unlock()
 	parent, name := h.inodes.getLocation(n)
 	// A database's reader advances its inode with each lock, so a later reader needs its own.
-	needsSuccessor := (isWriter || n.usesPOSIXLocks) && n.save.HasOnlyReaders()
+	needsSuccessor := (isWriter || n.locking.usesPOSIXLocks) && n.save.HasOnlyReaders()
 	// The name stays with the appenders, whose writes could otherwise change their order.
 	isSeparate := !isWriter && n.save.HasOutdatedReader() && (n.draft == nil || n.save.HasOnlyAppends())
 	switch {

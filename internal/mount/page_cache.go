@@ -5,9 +5,24 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore"
 )
+
+// pageCache tracks the kernel's pages of an inode.
+type pageCache struct {
+	// generation counts the changes that the kernel has not seen. Its pages are current if the two are equal.
+	generation, invalidatedGeneration atomic.Uint64
+	reads                             pageReads
+	// storeMutex is held for reading while read-ahead stores pages.
+	storeMutex sync.RWMutex
+	// updates are the changes that await an invalidation. The inode's mutex guards them.
+	updates []*cacheUpdate
+}
+
+func (c *pageCache) isCurrent() bool { return c.invalidatedGeneration.Load() == c.generation.Load() }
 
 // cacheUpdate is a change of an inode's content that the kernel's pages do not show until they have been invalidated.
 // Meanwhile the kernel must not learn of a larger size, for which it would serve the zeros of its last page, and a
@@ -18,7 +33,7 @@ type cacheUpdate struct {
 	written cowstore.Range
 	// mayBeOvertaken marks a write through the page cache that needs an invalidation too.
 	mayBeOvertaken bool
-	// generation is the cacheGeneration at which the inode moved from oldReader to newReader, or 0 for a write.
+	// generation is the pageCache.generation at which the inode moved from oldReader to newReader, or 0 for a write.
 	generation           uint64
 	oldReader, newReader *cowstore.Reader
 }
@@ -26,7 +41,7 @@ type cacheUpdate struct {
 // getReportedSize returns the size for the kernel. It requires the mutex, at least for reading.
 func (n *kernelInode) getReportedSize() int64 {
 	size := n.info.Size
-	for _, update := range n.cacheUpdates {
+	for _, update := range n.cache.updates {
 		size = min(size, update.oldSize)
 	}
 	return size
@@ -36,8 +51,8 @@ func (n *kernelInode) getReportedSize() int64 {
 func (n *kernelInode) removeCacheUpdates(isApplied func(*cacheUpdate) bool) (hasGrown bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	updates, oldSize := n.cacheUpdates, n.getReportedSize()
-	n.cacheUpdates = slices.DeleteFunc(slices.Clone(updates), isApplied)
+	updates, oldSize := n.cache.updates, n.getReportedSize()
+	n.cache.updates = slices.DeleteFunc(slices.Clone(updates), isApplied)
 	for _, update := range updates {
 		n.closeUnusedReader(update.oldReader)
 		n.closeUnusedReader(update.newReader)
@@ -48,7 +63,7 @@ func (n *kernelInode) removeCacheUpdates(isApplied func(*cacheUpdate) bool) (has
 // closeUnusedReader accepts nil. It requires the mutex.
 func (n *kernelInode) closeUnusedReader(reader *cowstore.Reader) {
 	usesReader := func(update *cacheUpdate) bool { return update.oldReader == reader || update.newReader == reader }
-	if reader != nil && reader != n.reader && !slices.ContainsFunc(n.cacheUpdates, usesReader) {
+	if reader != nil && reader != n.reader && !slices.ContainsFunc(n.cache.updates, usesReader) {
 		reader.Close()
 	}
 }
@@ -56,21 +71,21 @@ func (n *kernelInode) closeUnusedReader(reader *cowstore.Reader) {
 // invalidateCache drops the kernel's pages and attributes of n if they are outdated. The kernel first waits for the
 // reads in progress and writes back dirty pages, so the caller must not hold n's mutex, nor serve a truncation.
 func (v *volume) invalidateCache(n *kernelInode) {
-	if n.invalidatedGeneration.Load() == n.cacheGeneration.Load() {
+	if n.cache.isCurrent() {
 		return
 	}
 	// Read-ahead may be storing pages of an earlier generation.
-	n.storeMutex.Lock()
-	defer n.storeMutex.Unlock()
-	generation := n.cacheGeneration.Load()
-	if n.invalidatedGeneration.Load() == generation {
+	n.cache.storeMutex.Lock()
+	defer n.cache.storeMutex.Unlock()
+	generation := n.cache.generation.Load()
+	if n.cache.invalidatedGeneration.Load() == generation {
 		return
 	}
 	v.dropPages(n)
 	if n.removeCacheUpdates(func(u *cacheUpdate) bool { return u.generation != 0 && u.generation <= generation }) {
 		v.extendCachedSize(n)
 	}
-	n.invalidatedGeneration.Store(generation)
+	n.cache.invalidatedGeneration.Store(generation)
 }
 
 // extendCachedSize stores the last byte of n in the page cache, and drops it again. The kernel takes the offset of an
@@ -109,11 +124,11 @@ func (d *draft) writePages(pages []byte, offset int64) (writers []*lockHolder, e
 	if pages = pages[:max(0, min(int64(len(pages)), d.size-offset))]; len(pages) == 0 {
 		return holders, nil
 	}
-	if !n.usesLocks && len(n.cacheUpdates) == 0 {
+	if !n.locking.usesLocks && len(n.cache.updates) == 0 {
 		return holders, d.writeAt(pages, offset)
 	}
 	current, err := readPadded(d, offset, len(pages))
-	for _, update := range n.cacheUpdates {
+	for _, update := range n.cache.updates {
 		if err == nil {
 			err = update.replaceStaleBytes(pages, current, offset)
 		}
@@ -121,7 +136,7 @@ func (d *draft) writePages(pages []byte, offset int64) (writers []*lockHolder, e
 	if err != nil {
 		return holders, err
 	}
-	if !n.usesLocks {
+	if !n.locking.usesLocks {
 		return holders, d.writeAt(pages, offset)
 	}
 	return d.recordChangedBytes(pages, current, offset, holders), d.storeBytes(pages, offset)

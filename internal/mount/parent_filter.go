@@ -136,7 +136,7 @@ func (r *relocator) relocateOrigins(ctx context.Context, header *fuse.InHeader) 
 
 // listThreadOrigins returns the thread's origins below directory.
 func (r *relocator) listThreadOrigins(threadID uint32, directory *kernelInode) []*kernelInode {
-	if !directory.hasSubdirectories.Load() {
+	if !directory.directory.hasSubdirectories.Load() {
 		return nil
 	}
 	origins, mayHaveInherited := []*kernelInode{r.findDirectory(r.processes.GetWorkingDirectory(int(threadID)))}, false

@@ -69,7 +69,7 @@ func (n *kernelInode) getChangedTime() time.Time {
 	if p := n.provenance; !p.writtenAt.IsZero() && p.commitChangedTime.Equal(n.info.ChangedTime) {
 		return p.writtenAt
 	}
-	return cmp.Or(n.entriesChangedAt, n.info.ChangedTime, n.info.ModifiedTime)
+	return cmp.Or(n.directory.entriesChangedAt, n.info.ChangedTime, n.info.ModifiedTime)
 }
 
 // getPriorChangedTime returns ChangedTime as it was before this mount's changes of attributes. It requires the mutex.

@@ -42,10 +42,10 @@ type segment struct {
 	tail []byte
 }
 
-// canReadAhead reports whether n's pages change only with cacheGeneration: a new writer gets another inode while n has
+// canReadAhead reports whether n's pages change only with their generation: a new writer gets another inode while n has
 // readers. It requires the mutex, at least for reading.
 func (n *kernelInode) canReadAhead() bool {
-	return n.redirection.Load() == nil && n.save.IsImmutable()
+	return n.reopens.redirection.Load() == nil && n.save.IsImmutable()
 }
 
 // readSequentially is ReadAt on the version of the handle's inode, whose mutex it requires for reading.
@@ -86,7 +86,7 @@ func (v *volume) advanceReadAhead(handle *fileHandle, offset, end int64) (overla
 		s := &segment{offset: next}
 		s.mutex.Lock()
 		r.segments = append(r.segments, s)
-		go v.storeSegment(handle, s, n.reader, n.cacheGeneration.Load())
+		go v.storeSegment(handle, s, n.reader, n.cache.generation.Load())
 	}
 	return overlapping
 }
@@ -104,11 +104,11 @@ func (v *volume) storeSegment(handle *fileHandle, s *segment, reader *cowstore.R
 	s.tail = content.Bytes
 	s.mutex.Unlock()
 
-	n.storeMutex.RLock()
-	if !handle.readAhead.isStopped && n.cacheGeneration.Load() == generation {
+	n.cache.storeMutex.RLock()
+	if !handle.readAhead.isStopped && n.cache.generation.Load() == generation {
 		v.server.InodeNotifyStoreCache(n.id, s.offset, content.Bytes[:storedLength])
 	}
-	n.storeMutex.RUnlock()
+	n.cache.storeMutex.RUnlock()
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -127,7 +127,7 @@ func (s *segment) copyBytes(p []byte, offset int64) int {
 
 // stopReadAhead waits for the stores in progress. They may wait for a READ, so the caller holds no mutex.
 func (h *fileHandle) stopReadAhead() {
-	h.inode.storeMutex.Lock()
-	defer h.inode.storeMutex.Unlock()
+	h.inode.cache.storeMutex.Lock()
+	defer h.inode.cache.storeMutex.Unlock()
 	h.readAhead.isStopped = true
 }

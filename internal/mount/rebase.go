@@ -70,8 +70,8 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 		}
 		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, time.Now(), time.Now()
 	}
-	update.generation = n.cacheGeneration.Add(1)
-	n.reader, n.cacheUpdates = oldReader, append(n.cacheUpdates, update)
+	update.generation = n.cache.generation.Add(1)
+	n.reader, n.cache.updates = oldReader, append(n.cache.updates, update)
 	n.setReader(newest)
 	p.inodes.registerIdentity(n, n.info.Identity)
 	n.mergeEntry(newest.Info())
@@ -92,7 +92,7 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	if err != nil {
 		return nil, err
 	}
-	d.attributeChanges = old.attributeChanges
+	d.attributeChanges, d.attributeEdits = old.attributeChanges, old.attributeEdits
 	if old.changes.isTruncated() {
 		if err = d.replayTruncation(old.changes, oldBase); errors.Is(err, errWrittenAfterTruncation) {
 			n.save.RecordRebase(err)
@@ -246,9 +246,10 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 	// After a rebase, the draft of an emptied file has the bytes that other machines have written since.
 	hasOnlyEmptied := n.draft != nil && n.draft.changes.survivingSize == n.info.Size && len(n.draft.changes.ranges) == 0
 	if hasOnlyEmptied || min(n.info.Size, newest.Size()) == 0 {
-		mayMerge = n.info.Version == 0 || n.usesLocks && p.locks.guardsEdits(n, func(*lockHolder) bool { return true })
+		mayMerge = n.info.Version == 0 ||
+			n.locking.usesLocks && p.locks.guardsEdits(n, func(*lockHolder) bool { return true })
 	}
-	if !mayMerge && n.usesLocks && n.draft != nil && p.locks.guardsEdits(n, (*lockHolder).hasWholeLock) {
+	if !mayMerge && n.locking.usesLocks && n.draft != nil && p.locks.guardsEdits(n, (*lockHolder).hasWholeLock) {
 		// A job that was refused the lock has committed its truncation.
 		log, err := readWriteLog(newest, newest.Info())
 		if isTransient(err) {

@@ -65,8 +65,8 @@ func (p *publisher) refreshLockedInode(
 	switch {
 	case newest.Version == 0 || n.save.IsUnlinked():
 		// Programs check st_nlink to learn whether the previous holder has removed a lock file.
-		n.isRemoved = n.kind == kindEntry
-		n.cacheGeneration.Add(1)
+		n.locking.isRemoved = n.kind == kindEntry
+		n.cache.generation.Add(1)
 		return nil
 	case newest.Version != n.info.Version:
 		// A restore of the catalog lowers the version.

@@ -143,7 +143,7 @@ func (h *renameHandler) renameEntry(source, target operand, in *fuse.RenameIn) e
 	if !h.isAttached(source) || !h.isAttached(target) {
 		return errOutdatedOperand
 	}
-	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
+	if _, wasOverwritten := source.parent.directory.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
 		return errTemporaryReplaced
 	}
 	// The rename frees a locked name, whose next holder must see the result. Appends are complete at any time.

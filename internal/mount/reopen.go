@@ -10,6 +10,14 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
+// reopenState records the opens of an inode that no lookup has preceded.
+type reopenState struct {
+	// redirection is the inode of the last redirected handle. The cached size then belongs to neither of the two.
+	redirection atomic.Pointer[kernelInode]
+	// showsReplacement means that a reopen has moved the inode to the file that replaced its own.
+	showsReplacement atomic.Bool
+}
+
 func (h *openHandler) getLastLookup(header *fuse.InHeader) *atomic.Uint64 {
 	return &h.lastLookups[int(header.Pid)%len(h.lastLookups)]
 }
@@ -37,21 +45,21 @@ func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, 
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch {
-	case isWriter && n.showsReplacement.Load():
+	case isWriter && n.reopens.showsReplacement.Load():
 		return nil, syscall.ESTALE
 	case !n.save.HasHandles():
 		if n.kind != kindEntry || !h.advanceClosedInode(n, isWriter) {
 			return nil, syscall.ESTALE
 		}
 		n.save.Reset()
-		n.isRemoved = false
+		n.locking.isRemoved = false
 	case isWriter && n.save.HasOnlyReaders():
 		if current == nil || !current.IsWriter() || current.inode.identity.Load() != n.identity.Load() {
 			return nil, syscall.ESTALE
 		}
 		// The readers keep n and its page cache.
 		current.isRedirected = true
-		n.redirection.Store(current.inode)
+		n.reopens.redirection.Store(current.inode)
 		return current, nil
 	}
 	return h.attachHandle(n, isWriter), nil
@@ -67,12 +75,12 @@ func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
 	if err != nil {
 		return false
 	}
-	isReplaced := n.showsReplacement.Load() || n.save.IsUnlinked() || newest.Info().Identity != n.identity.Load()
+	isReplaced := n.reopens.showsReplacement.Load() || n.save.IsUnlinked() || newest.Info().Identity != n.identity.Load()
 	if isReplaced && isWriter {
 		newest.Close()
 		return false
 	}
-	n.showsReplacement.Store(isReplaced)
+	n.reopens.showsReplacement.Store(isReplaced)
 	return h.publisher.rebaseInode(n, newest) == nil
 }
 
@@ -80,7 +88,7 @@ func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
 // while there is one.
 func (v *volume) getSubject(id uint64) *kernelInode {
 	n := v.inodes.getInode(id)
-	target := n.redirection.Load()
+	target := n.reopens.redirection.Load()
 	if target == nil {
 		return n
 	}

@@ -141,7 +141,7 @@ func (s *supervisor) hasLateHandler(header *fuse.InHeader) bool {
 
 // cancelAbandonedCommit keeps a commit that still waits for the catalog from publishing a save that has failed.
 func (n *kernelInode) cancelAbandonedCommit() {
-	if cancel := n.cancelCommit.Load(); cancel != nil && n.save.IsAbandoned() {
+	if cancel := n.requests.cancelCommit.Load(); cancel != nil && n.save.IsAbandoned() {
 		(*cancel)()
 	}
 }
@@ -149,14 +149,14 @@ func (n *kernelInode) cancelAbandonedCommit() {
 // recordTimeout sets timedOutAt, except for a close, behind which the kernel queues no request.
 func (n *kernelInode) recordTimeout(kind fileRequestKind) {
 	if kind != closeRequest {
-		n.timedOutAt.Store(new(time.Now()))
+		n.requests.timedOutAt.Store(new(time.Now()))
 	}
 }
 
 // isQueuedBehindTimeout reports whether a request fails with the one before it. The kernel serializes the writes to a
 // file, and repeats a failed read. A write fails only after another one has, so it leaves no gap in a published file.
 func (n *kernelInode) isQueuedBehindTimeout(kind fileRequestKind) bool {
-	last := n.timedOutAt.Load()
+	last := n.requests.timedOutAt.Load()
 	return last != nil && time.Since(*last) < queueDrainTimeout &&
 		(kind == repeatableRequest || kind == downgradeRequest || kind == writeRequest && n.save.IsAbandoned())
 }

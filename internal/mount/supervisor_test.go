@@ -18,7 +18,7 @@ func TestWritebackAfterAnotherHandlesTimeoutIsCommitted(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		s, handle := newSupervisor(fs, fs.volume, Options{FileTimeout: time.Hour}), fs.files.getHandle(handleID)
 		handle.SetOpener(process.Opener{CanMap: true})
-		handle.inode.timedOutAt.Store(new(time.Now()))
+		handle.inode.requests.timedOutAt.Store(new(time.Now()))
 		handle.inode.save.Abandon()
 		_, status := s.Write(nil, &fuse.WriteIn{Fh: handleID, WriteFlags: fuse.WRITE_CACHE}, []byte("2"))
 		require.Equal(t, fuse.OK, status)

@@ -89,7 +89,7 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 	}
 	isReplaced := atName.Version > version
 	if isReplaced {
-		parent.overwrites.Store(atName.Version, nil)
+		parent.directory.overwrites.Store(atName.Version, nil)
 	}
 	moved, _ := r.client.Stat(r.ctx, cowstore.JoinInodePath(n.getInfo().Inode, ""))
 	if isIntact(atTarget) || isIntact(moved) || !isReplaced && atTarget.Identity != n.identity.Load() {
