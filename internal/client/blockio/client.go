@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
+	"github.com/timbrel-animation/cowstore/internal/client/diskcache"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -33,6 +34,8 @@ type Options struct {
 	Catalog   *catalogclient.Client
 	// CacheSize is the capacity of the data block cache in bytes. 0 disables it.
 	CacheSize int64
+	// DiskCache may be nil. Its calls block, so the simulation has none.
+	DiskCache *diskcache.Cache
 	// NodeCacheSize is the capacity of the tree node cache in bytes. 0 means 16 MiB, and a negative size disables it.
 	NodeCacheSize int64
 	// ReadsWrittenNodes lets written nodes fill the whole node cache, for a client that keeps editing its own trees.
@@ -77,6 +80,8 @@ type Client struct {
 	loads    *loadTable
 	nodes    *nodeCache
 	affinity partitionAffinity
+	// diskCache may be nil.
+	diskCache *diskcache.Cache
 
 	// isForwarder is set in the Client of a Forwarder.
 	usesProxies, walksTrees, isForwarder bool
@@ -110,7 +115,9 @@ func New(options Options) *Client {
 		window:    newPutWindow(options.Scheduler.Now()),
 		retries:   options.Catalog.GetRetryBudget(),
 	}
-	client.usesProxies, client.walksTrees = options.UsesProxies, options.NodeCacheSize >= 0
+	// A walk would download the nodes that the disk cache has.
+	client.usesProxies, client.walksTrees = options.UsesProxies, options.NodeCacheSize >= 0 && options.DiskCache == nil
+	client.diskCache = options.DiskCache
 	client.SetDirectTransferSize(settings.Default().DirectTransferSize)
 	client.chooser.drainTime.Store(int64(options.Scheduler.Now()))
 	client.forwardsFrom.Store(math.MinInt64)

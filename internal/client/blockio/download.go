@@ -46,6 +46,8 @@ type download struct {
 	// isBulk means that the download is part of a long sequential read.
 	isBulk bool
 	gate   *Gate
+	// remainder is the download of the bytes that the disk cache lacks, in place of this one.
+	remainder atomic.Pointer[download]
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 

@@ -32,6 +32,9 @@ func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) er
 
 // hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
 func (d *download) hedgeIfDue() time.Duration {
+	if remainder := d.remainder.Load(); remainder != nil {
+		return remainder.hedgeIfDue()
+	}
 	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()

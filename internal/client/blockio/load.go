@@ -140,7 +140,11 @@ func (t *loadTable) newLoad(selection block.Selection, isCacheable bool) *Load {
 // startLoad requires the mutex.
 func (t *loadTable) startLoad(ctx context.Context, load *Load) {
 	t.pendingBytes += load.download.selection.GetLength()
-	load.download.start(ctx, func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
+	start := load.download.start
+	if t.client.diskCache != nil {
+		start = load.download.startThroughDisk
+	}
+	start(ctx, func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
 }
 
 // finishLoad publishes the first result of a load that is still referenced, and discards any other.
