@@ -44,7 +44,7 @@ groups:
         expr: cowstore_store_online == 0
         labels: {severity: warning}
         annotations:
-          summary: Store {{ $labels.directory }} on {{ $labels.instance }} has failed. Replace the disk and restart the server.
+          summary: Store {{ $labels.directory }} on {{ $labels.instance }} has failed. Replace the disk with `cowstore store remove` and `store add`.
 
       - alert: CowstoreUnderReplicated
         expr: max(cowstore_cluster_under_replicated_blocks) > 0

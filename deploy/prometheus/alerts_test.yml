@@ -77,7 +77,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: b1, directory: /srv/disk1}
             exp_annotations:
-              summary: Store /srv/disk1 on b1 has failed. Replace the disk and restart the server.
+              summary: Store /srv/disk1 on b1 has failed. Replace the disk with `cowstore store remove` and `store add`.
 
   - interval: 1m
     input_series:

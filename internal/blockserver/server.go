@@ -33,6 +33,8 @@ type Options struct {
 
 	Name, Address, Machine, Rack string
 
+	// ObserveStoreFailure is that of repair.Options.
+	ObserveStoreFailure func()
 	// RelayCacheSize is relay.Options.CacheSize.
 	RelayCacheSize int64
 	// ListRelays, if not nil, replaces the peers that heartbeats report.
@@ -76,6 +78,8 @@ func New(options Options) *Server {
 		Address:   options.Address,
 		Machine:   options.Machine,
 		Rack:      options.Rack,
+
+		ObserveStoreFailure: options.ObserveStoreFailure,
 		ObserveCollectorAnswer: func(isCurrent bool, deadline time.Duration) {
 			server.Collector.ObserveKeepaliveAnswer(isCurrent, deadline)
 		},

@@ -102,6 +102,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newAuditCommand(app),
 		newRenewCertificateCommand(app),
 		newServerCommand(app),
+		newStoreCommand(app),
 		newCatalogCommand(app),
 		newUpgradeCommand(app),
 		newBenchCommand(app),

@@ -6,23 +6,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
-)
-
-const (
-	drainPollInterval     = 500 * time.Millisecond
-	drainProgressInterval = 10 * time.Second
-	// drainStallTimeout outlasts the backoff after which a member that has copied its blocks confirms that.
-	drainStallTimeout = 10 * time.Second
-	noWaitUsage       = "return at once; the data moves in the background"
 )
 
 type serverReport struct {
@@ -42,8 +32,6 @@ type serverReport struct {
 	Refusal               string   `json:"refusal,omitempty"`
 	UsedBytes             int64    `json:"used_bytes"`
 	CapacityBytes         int64    `json:"capacity_bytes"`
-
-	incompleteMoveCount, unreadableMoveCount, drainShortfallBytes, lastCopyCount int64
 }
 
 func newServerCommand(app *application) *cobra.Command {
@@ -112,7 +100,7 @@ func newServerRemoveCommand(app *application) *cobra.Command {
 			}, !noWait)
 		}),
 	}
-	command.Flags().BoolVar(&force, "force", false, "skip those checks, and give up the last copies that it has")
+	command.Flags().BoolVar(&force, "force", false, forceRemovalUsage)
 	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
 	return command
 }
@@ -128,94 +116,34 @@ func (a *application) setServerState(
 	if !shouldWait {
 		return a.printMessage(result, "%s is %s", name, formatServerState(state))
 	}
-	if err := a.waitUntilDrained(ctx, cluster, name); err != nil {
+	subject := fmt.Sprintf("block server %q", name)
+	err := a.waitUntilDrained(ctx, subject, func() (drainProgress, error) {
+		response, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListServers, &protocol.Empty{})
+		return describeServerDrain(response.GetServers(), name, subject), err
+	})
+	if err != nil {
 		return newErrorAfterChange(fmt.Sprintf("the state of %q was set to %s", name, formatServerState(state)), err)
 	}
-	return a.printMessage(result,
-		"%s has no partition left; keep its disks until `cowstore status` shows no under-replicated block", name)
+	return a.printMessage(result, "%s has no partition left; %s", name, keepDisksAdvice)
 }
 
-func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.Connection, name string) error {
-	var elapsed time.Duration
-	var stall drainStall
-	return sched.Poll(ctx, sched.System, drainPollInterval, func() (bool, error) {
-		servers, err := listServers(ctx, cluster)
-		if err != nil {
-			return false, err
-		}
-		isActiveAgain := func(server serverReport) bool {
-			return server.Name == name && server.State == formatServerState(protocol.ServerState_SERVER_STATE_ACTIVE)
-		}
-		if slices.ContainsFunc(servers, isActiveAgain) {
-			return false, fmt.Errorf("the drain of block server %q was canceled, and the server is active again", name)
-		}
-		remainingCount := countUndrainedReplicas(servers, name)
-		if remainingCount > 0 && elapsed%drainProgressInterval == 0 {
-			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", remainingCount, explainDrainDelay(servers))
-		}
-		elapsed += drainPollInterval
-		return remainingCount == 0, stall.recordPoll(checkDrainCanEnd(servers, name))
-	})
-}
-
-// drainStall is how long checkDrainCanEnd has kept failing.
-type drainStall struct{ duration time.Duration }
-
-// recordPoll returns cause once it has lasted for drainStallTimeout.
-func (s *drainStall) recordPoll(cause error) error {
-	if cause == nil {
-		s.duration = 0
-	} else if s.duration += drainPollInterval; s.duration >= drainStallTimeout {
-		return cause
-	}
-	return nil
-}
-
-// checkDrainCanEnd returns an error if the remaining partitions cannot leave the server without the operator.
-func checkDrainCanEnd(servers []serverReport, name string) error {
-	index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
+func describeServerDrain(servers []*protocol.ServerInfo, name, subject string) drainProgress {
+	index := slices.IndexFunc(servers, func(server *protocol.ServerInfo) bool { return server.Registration.Name == name })
 	if index < 0 {
-		return nil
+		return drainProgress{}
 	}
-	switch server := servers[index]; {
-	case server.Up && server.unreadableMoveCount > 0 &&
-		server.unreadableMoveCount == countUndrainedReplicas(servers, name):
-		return fmt.Errorf("block server %q keeps %d partitions because they have blocks of which no copy is readable: "+
-			"`cowstore verify` names the files; the drain ends once those are readable or freed, or "+
-			"stop the server and remove it with --force to give them up", name, server.unreadableMoveCount)
-	case server.drainShortfallBytes > 0 && server.FormerReplicaCount == 0:
-		return fmt.Errorf("%s of block server %q do not fit on the other servers: the drain continues once there is space",
-			units.FormatSize(server.drainShortfallBytes), name)
-	case server.lastCopyCount > 0:
-		return fmt.Errorf("block server %q has stopped, and may have the last copies of blocks in %d partitions: "+
-			"start it, or remove it with --force to give them up", name, server.lastCopyCount)
+	progress := describeDrain(servers[index], subject)
+	if count := servers[index].LastCopyCount; count > 0 {
+		progress.obstacle = fmt.Errorf("%s has stopped, and may have the last copies of blocks in %d partitions: "+
+			"start it, or remove it with --force to give them up", subject, count)
 	}
-	return nil
-}
-
-func explainDrainDelay(servers []serverReport) string {
 	for _, server := range servers {
-		switch {
-		case server.AwaitingFullPassCount > 0:
-			return "after a restore, copies are released only by a full GC pass: run `cowstore verify`, " +
-				"then `cowstore gc resume`"
-		case server.ProbeError != "":
-			return fmt.Sprintf("block server %q is unreachable: check its address and firewall, or stop it", server.Name)
+		if server.ProbeError != "" {
+			progress.delayCause = fmt.Sprintf("block server %q is unreachable: check its address and firewall, or stop it",
+				server.Registration.Name)
 		}
 	}
-	return "each needs free space elsewhere and its other two servers up"
-}
-
-func countUndrainedReplicas(servers []serverReport, name string) int64 {
-	index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
-	switch {
-	case index < 0:
-		return 0
-	case servers[index].Up:
-		// Only a running server can drop the copies that have been replaced.
-		return servers[index].ReplicaCount + servers[index].FormerReplicaCount
-	}
-	return servers[index].ReplicaCount + servers[index].incompleteMoveCount
+	return progress
 }
 
 func listServers(ctx context.Context, cluster *connection.Connection) ([]serverReport, error) {
@@ -229,9 +157,7 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 			StoreCount: len(registration.Stores), StoreErrors: append([]string{}, server.StoreErrors...),
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
 			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
-			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes, incompleteMoveCount: server.IncompleteMoveCount,
-			unreadableMoveCount: server.UnreadableMoveCount, drainShortfallBytes: server.DrainShortfallBytes,
-			lastCopyCount: server.LastCopyCount,
+			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes,
 		})
 	}
 	return reports, err

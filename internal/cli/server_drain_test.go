@@ -5,18 +5,20 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 func TestDrainOfStoppedServerWaitsForIncompleteMoves(t *testing.T) {
-	servers := []serverReport{{Name: "stopped", FormerReplicaCount: 4, incompleteMoveCount: 3}}
-	require.EqualValues(t, 3, countUndrainedReplicas(servers, "stopped"))
+	server := &protocol.ServerInfo{FormerMemberCount: 4, IncompleteMoveCount: 3}
+	require.EqualValues(t, 3, describeDrain(server, "stopped").remainingCount)
 }
 
 func TestDrainFailsOnceOnlyUnreadableBlocksRemain(t *testing.T) {
-	servers := []serverReport{{Name: "damaged", Up: true, FormerReplicaCount: 3, unreadableMoveCount: 2}}
-	require.NoError(t, checkDrainCanEnd(servers, "damaged"))
-	servers[0].FormerReplicaCount = 2
-	require.ErrorContains(t, checkDrainCanEnd(servers, "damaged"), "no copy is readable")
+	server := &protocol.ServerInfo{Up: true, FormerMemberCount: 3, UnreadableMoveCount: 2}
+	require.NoError(t, describeDrain(server, "damaged").obstacle)
+	server.FormerMemberCount = 2
+	require.ErrorContains(t, describeDrain(server, "damaged").obstacle, "no copy is readable")
 }
 
 func TestDrainOutlastsABriefStall(t *testing.T) {

@@ -49,6 +49,8 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	options.Catalog.ObserveClientCount(assumedServerCount)
 	options.Catalog.PreferFollowers()
 	options.RelayCacheSize = getRelayCacheSize(node)
+	storeFailed := sched.NewSignal()
+	options.ObserveStoreFailure = storeFailed.Notify
 	server := blockserver.New(options)
 	defer closeStores(server.Stores)
 	ctx, cancel := context.WithCancel(ctx)
@@ -59,14 +61,19 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		return err
 	}
 	directories := listDirectories(server.Stores)
-	openRevocations := newRevocationFileOpener(ctx, directories)
+	files := newServerFiles(ctx, node.Name, directories)
+	stores := &storeManager{
+		lifetime: ctx, node: node, set: server.Stores, files: files, storeFailed: storeFailed,
+		requestHeartbeat: server.Repair.RequestMapUpdate,
+	}
 
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
+	stores.registerHandlers(&mux)
 	rpc.Handle(&mux, protocol.ListKnownCatalogs, options.Catalog.ServeKnownCatalogs)
-	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
-	rpc.Handle(&mux, protocol.GetSavedRevocations, openRevocations.loadList)
-	backup.RegisterCopyHandler(&mux, directories[len(directories)-1], node.ClusterID)
+	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, files.witness))
+	rpc.Handle(&mux, protocol.GetSavedRevocations, files.loadRevocations)
+	backup.RegisterCopyHandler(&mux, files.getBackupDirectory, node.ClusterID)
 	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
@@ -83,9 +90,10 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(directories)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
-		newInfallibleTask(func(ctx context.Context) { openRevocations().RunSaver(ctx, filter) }),
+		newInfallibleTask(func(ctx context.Context) { files.run(ctx, filter, options.Catalog) }),
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
-		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, directories) }),
+		newInfallibleTask(func(ctx context.Context) { options.Catalog.FollowMembership(ctx, membershipPollInterval) }),
+		newInfallibleTask(stores.run),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),
 		newInfallibleTask(limiter.Run),

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -29,15 +30,23 @@ const catalogAddressFileName = "CATALOGS"
 
 const (
 	membershipPollInterval = 500 * time.Millisecond
-	addressSaveInterval    = 250 * time.Millisecond
+	// addressSaveInterval repeats a save that has failed, and covers the addresses that a witness record has added.
+	addressSaveInterval = 20 * time.Second
 )
 
 func loadCatalogAddresses(node config.BlockServer) []string {
-	var paths []string
+	var directories []string
 	for _, configured := range node.Stores {
-		paths = append(paths, filepath.Join(configured.Directory, catalogAddressFileName))
+		directories = append(directories, configured.Directory)
 	}
-	return mergeCatalogAddresses(paths, node.Catalogs)
+	return mergeCatalogAddresses(listAddressPaths(directories), node.Catalogs)
+}
+
+func listAddressPaths(directories []string) (paths []string) {
+	for _, directory := range directories {
+		paths = append(paths, filepath.Join(directory, catalogAddressFileName))
+	}
+	return paths
 }
 
 // mergeCatalogAddresses returns the addresses that are saved at paths, then the configured ones. It skips what is
@@ -56,14 +65,22 @@ func mergeCatalogAddresses(paths, configured []string) (addresses []string) {
 	return addresses
 }
 
-// followCatalog keeps client's addresses current, and saved in each of directories, until ctx ends.
-func followCatalog(ctx context.Context, client *catalogclient.Client, directories []string) {
+// saveCatalogAddresses keeps the addresses of client, which follows the membership, saved at each of paths until ctx
+// ends. A disk that hangs delays only its own file.
+func saveCatalogAddresses(ctx context.Context, client *catalogclient.Client, paths ...string) {
 	var savers sync.WaitGroup
 	defer savers.Wait()
-	for _, directory := range directories {
-		savers.Go(func() { runAddressSaver(ctx, client, filepath.Join(directory, catalogAddressFileName)) })
+	var signals []sched.Signal
+	for _, path := range paths {
+		changed := sched.NewSignal()
+		signals = append(signals, changed)
+		savers.Go(func() { runAddressSaver(ctx, client, path, changed) })
 	}
-	client.FollowMembership(ctx, membershipPollInterval)
+	for client.WaitForMembership(ctx) {
+		for _, changed := range signals {
+			changed.Notify()
+		}
+	}
 }
 
 // followWitness returns a handler of protocol.SyncWitness that gives client the members of each new record. A server
@@ -86,12 +103,12 @@ func followWitness(
 	}
 }
 
-func runAddressSaver(ctx context.Context, client *catalogclient.Client, path string) {
-	saved, warning := client.ListAddresses(), rate.Sometimes{Interval: time.Hour}
-	for isRunning := true; isRunning; {
-		isRunning = sched.Sleep(ctx, sched.System, addressSaveInterval) == nil
+func runAddressSaver(ctx context.Context, client *catalogclient.Client, path string, changed sched.Signal) {
+	saved, warning := mergeCatalogAddresses([]string{path}, nil), rate.Sometimes{Interval: time.Hour}
+	for ctx.Err() == nil {
+		sched.System.Wait(ctx, changed, addressSaveInterval)
 		addresses := client.ListAddresses()
-		if slices.Equal(addresses, saved) {
+		if slices.Equal(addresses, saved) || errors.Is(context.Cause(ctx), errDirectoriesChanged) {
 			continue
 		}
 		err := atomicfile.Save(path, func(output io.Writer) error {

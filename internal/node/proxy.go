@@ -50,7 +50,7 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: getLevel},
 		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, metrics.NewProxySource(server)),
 		registration.run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run),
-		newInfallibleTask(func(ctx context.Context) { runAddressSaver(ctx, catalog, addressPath) }),
+		newInfallibleTask(func(ctx context.Context) { saveCatalogAddresses(ctx, catalog, addressPath) }),
 	)
 }
 

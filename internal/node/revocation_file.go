@@ -79,6 +79,10 @@ func openRevocationFile(ctx context.Context, directories []string) revocationFil
 // RunSaver saves each new list of filter until ctx ends.
 // It is a task of its own, so that a stalled disk delays no revocation.
 func (f revocationFile) RunSaver(ctx context.Context, filter *revocationFilter) {
+	// The saver of another file may have taken the notification of the current list.
+	if list := filter.list.Load(); list != nil && list.ComputeFingerprint() != 0 {
+		filter.changed.Notify()
+	}
 	for ctx.Err() == nil && sched.System.Wait(ctx, filter.changed, sched.NoTimeout) {
 		if err := f.saveList(ctx, filter.list.Load()); err != nil {
 			slog.Warn("save revoked credentials", "path", f, "error", err)

@@ -87,7 +87,7 @@ func closeStores(set *storeset.Set) {
 // listDirectories returns the directories of the stores that are open or opening.
 func listDirectories(set *storeset.Set) (directories []string) {
 	for _, entry := range set.ListEntries() {
-		if entry.Err == nil {
+		if !entry.HasFailed() {
 			directories = append(directories, entry.Directory)
 		}
 	}

@@ -32,13 +32,14 @@ var methodsByCallers = map[string]string{
 	"user admin catalog block-server unlisted proxy":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                            `GetWritablePartitions`,
 	"user admin unlisted":                                    `GetStatus ListProxies`,
-	"admin": `GetRevision SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
+	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
+		ConfigureGC RunGC ListVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
-		ForwardAuditRecord FlushAuditQueue GetKeepalive`,
+		ForwardAuditRecord FlushAuditQueue OpenStore CloseStore GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock

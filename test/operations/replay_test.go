@@ -211,6 +211,9 @@ func (f *fixture) runEveryCommand() {
 	f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool { return status.UnderReplicatedBlocks == 0 })
 	f.startNodes(server)
 	f.putFile("/deleted", 4)
+	var stores []struct{ ID string }
+	f.RunJSON(f.t, &stores, "store", "ls", server.Name)
+	runCommands("store drain "+stores[0].ID+" --no-wait", "store drain "+stores[0].ID+" --cancel")
 	runCommands("server drain "+server.Name, "rm /deleted")
 	waitUntil(f.t, "blocks are freed", func() bool { return f.getGCStatus().FreedBytes >= 12*clustertest.BlockSize })
 	runCommands("gc run --wait")

@@ -185,8 +185,12 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		IncompletePartitions: h.listLossQueries(),
 	}
 	for _, entry := range options.Stores.ListEntries() {
-		if err := entry.CheckOnline(); err != nil && !entry.IsOpening() {
-			request.StoreErrors = append(request.StoreErrors, errcode.Convert(err).Message)
+		if entry.HasFailed() {
+			request.StoreErrors = append(request.StoreErrors, errcode.Convert(entry.CheckOnline()).Message)
+			request.FailedDirectories = append(request.FailedDirectories, entry.Directory)
+			if entry.Store != nil && options.ObserveStoreFailure != nil {
+				options.ObserveStoreFailure()
+			}
 			continue
 		}
 		registration.Stores = append(registration.Stores,
@@ -197,13 +201,13 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 }
 
 func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
-	result := &protocol.StoreUsage{Store: uint64(entry.ID)}
+	result := &protocol.StoreUsage{Store: uint64(entry.ID), Directory: entry.Directory}
 	if h.mapVersion == 0 {
 		result.BootHistory = entry.BootHistory
 	}
 	localStore, err := h.findStore(result.Store)
 	if err != nil {
-		result.OpeningTime, result.Directory = int64(max(h.options.Scheduler.Now()-entry.StartTime, 1)), entry.Directory
+		result.OpeningTime = int64(max(h.options.Scheduler.Now()-entry.StartTime, 1))
 		return result
 	}
 	usage := localStore.Usage()

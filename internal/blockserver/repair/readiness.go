@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -17,8 +18,8 @@ const (
 	minReadinessTimeout     = 5 * time.Second
 )
 
-// CheckReadiness returns nil if the server is in contact with the catalog leader, its stores work, and it has synced
-// every partition of which it is a member.
+// CheckReadiness returns nil if the server is in contact with the catalog leader, one of its stores works, and each
+// that has not failed has synced every partition of which it is a member.
 func (s *Service) CheckReadiness() error {
 	s.mutex.Lock()
 	contactDeadline := s.contactDeadline
@@ -26,7 +27,12 @@ func (s *Service) CheckReadiness() error {
 	if s.options.Scheduler.Now() >= contactDeadline {
 		return errors.New("no catalog leader answers this server's heartbeats")
 	}
-	for _, entry := range s.options.Stores.ListEntries() {
+	entries := s.options.Stores.ListEntries()
+	working := slices.DeleteFunc(slices.Clone(entries), storeset.Entry.HasFailed)
+	if len(working) == 0 && len(entries) > 0 {
+		return entries[0].CheckOnline()
+	}
+	for _, entry := range working {
 		if err := entry.CheckOnline(); err != nil {
 			return err
 		}

@@ -44,6 +44,8 @@ type Options struct {
 	Name, Address, Machine, Rack string
 	// BytesPerSecond limits the repair traffic into each store. 0 selects 128 MiB/s.
 	BytesPerSecond int64
+	// ObserveStoreFailure, if not nil, is called in each heartbeat interval while a store that has failed is open.
+	ObserveStoreFailure func()
 	// ObserveCollectorAnswer, if not nil, receives each KeepaliveAnswer.IsCollectorCurrent and the time when it expires.
 	ObserveCollectorAnswer func(isCurrent bool, deadline time.Duration)
 }

@@ -43,7 +43,7 @@ func TestStoreLeavesAndJoinsARunningServer(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
 		s := c.Servers[0]
-		s.Services.Stores.Remove(s.Store.ID())
+		s.Services.Stores.RemoveEntry(storeset.NewEntry(s.Store))
 		c.waitUntil("its blocks are copied elsewhere", func() bool { return c.countCopiedBlocks() > 0 })
 		c.waitUntilHealthy()
 		for _, route := range c.listRoutes() {

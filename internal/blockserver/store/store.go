@@ -33,6 +33,9 @@ const (
 	segmentDirectoryName = "segments"
 )
 
+// IsOwnFile reports whether name is one that only a store's directory has, from the first step of its creation on.
+func IsOwnFile(name string) bool { return name == identityFileName || name == segmentDirectoryName }
+
 const (
 	// defaultCacheSize holds the index of a full 16 TiB disk of 4 MiB blocks. A smaller index takes only its own size.
 	defaultCacheSize  = 312 << 20

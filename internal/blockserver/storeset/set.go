@@ -34,6 +34,14 @@ func NewEntry(opened *store.Store) Entry {
 // IsOpening reports whether the store is still recovering its index.
 func (e Entry) IsOpening() bool { return e.Store == nil && e.Err == nil }
 
+// HasFailed reports whether the store could not be opened, or has gone offline since.
+func (e Entry) HasFailed() bool { return !e.IsOpening() && e.CheckOnline() != nil }
+
+// isSameStore reports whether other describes the same store, possibly in another state.
+func (e Entry) isSameStore(other Entry) bool {
+	return e.Directory == other.Directory && e.ID == other.ID
+}
+
 // CheckOnline returns why the store serves no requests, or nil.
 func (e Entry) CheckOnline() error {
 	switch {
@@ -57,7 +65,7 @@ func (s *Set) Put(entry Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	entries := slices.Clone(s.ListEntries())
-	index := slices.IndexFunc(entries, func(e Entry) bool { return e.Directory == entry.Directory && e.ID == entry.ID })
+	index := slices.IndexFunc(entries, entry.isSameStore)
 	if index < 0 {
 		entries = append(entries, entry)
 	} else {
@@ -66,11 +74,11 @@ func (s *Set) Put(entry Entry) {
 	s.entries.Store(&entries)
 }
 
-// Remove takes a store out of the set. The catalog treats it as lost after the next heartbeat.
-func (s *Set) Remove(id block.StoreID) {
+// RemoveEntry takes a store out of the set. The catalog treats it as lost after the next heartbeat.
+func (s *Set) RemoveEntry(entry Entry) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.entries.Store(new(slices.DeleteFunc(slices.Clone(s.ListEntries()), func(e Entry) bool { return e.ID == id })))
+	s.entries.Store(new(slices.DeleteFunc(slices.Clone(s.ListEntries()), entry.isSameStore)))
 }
 
 // ListEntries returns the entries in the order of their addition. The caller must not modify the result.

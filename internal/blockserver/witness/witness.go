@@ -5,9 +5,11 @@ package witness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -37,7 +39,8 @@ type Options struct {
 
 // Witness is safe for concurrent use. It starts no goroutine, and blocks only in disk I/O.
 type Witness struct {
-	state atomic.Pointer[protocol.WitnessState]
+	fileSystem vfs.FS
+	state      atomic.Pointer[protocol.WitnessState]
 	// isSaving guards the fields below. A request never waits for it, so a hung disk holds only one.
 	isSaving    atomic.Bool
 	files       []*slotfile.File
@@ -46,10 +49,10 @@ type Witness struct {
 
 // Open loads the highest record. If a file is unreadable, the witness is empty: that file may have had a higher one.
 func Open(options Options) *Witness {
-	w, isComplete := &Witness{}, true
+	w, isComplete := &Witness{fileSystem: options.FS}, true
 	state := &protocol.WitnessState{Name: options.Name, ProcessId: options.Random.Uint64() | 1}
 	for index, directory := range options.Directories {
-		file := &slotfile.File{FS: options.FS, Path: options.FS.PathJoin(directory, fileName), SlotSize: slotSize}
+		file := w.newFile(directory)
 		w.files = append(w.files, file)
 		stored := &protocol.WitnessState{}
 		encoded, err := file.Load()
@@ -68,6 +71,48 @@ func Open(options Options) *Witness {
 	state.TermStarts = w.loadTermStarts(options.Name)
 	w.state.Store(state)
 	return w
+}
+
+func (w *Witness) newFile(directory string) *slotfile.File {
+	return &slotfile.File{FS: w.fileSystem, Path: w.fileSystem.PathJoin(directory, fileName), SlotSize: slotSize}
+}
+
+// SetDirectories replaces Options.Directories, of which there is at least one. If that drops the directory of the
+// record, it first copies the record to another. After an error nothing has changed.
+func (w *Witness) SetDirectories(directories []string) error {
+	if !w.isSaving.CompareAndSwap(false, true) {
+		return errors.New("a write of the witness record is in progress")
+	}
+	defer w.isSaving.Store(false)
+	var files []*slotfile.File
+	for _, directory := range directories {
+		file := w.newFile(directory)
+		index := slices.IndexFunc(w.files, func(known *slotfile.File) bool { return known.Path == file.Path })
+		if index >= 0 {
+			file = w.files[index]
+		} else {
+			_, _ = file.Load() // It finds the slot to write first. A write to an unreadable file fails or repairs it.
+		}
+		files = append(files, file)
+	}
+	activeIndex := slices.Index(files, w.files[w.activeIndex])
+	if activeIndex >= 0 {
+		w.files, w.activeIndex = files, activeIndex
+		return nil
+	}
+	state := w.state.Load()
+	moved := &protocol.WitnessState{Name: state.Name, Record: state.Record, ProcessId: state.ProcessId}
+	encoded, err := proto.Marshal(moved)
+	if err == nil && state.Record != nil {
+		err = files[0].Save(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("move the witness record: %w", err)
+	}
+	w.files, w.activeIndex = files, 0
+	moved.TermStarts = w.saveTermStarts(moved, state.TermStarts)
+	w.state.Store(moved)
+	return nil
 }
 
 func isBelow(record, other *protocol.WitnessRecord) bool {

@@ -68,3 +68,14 @@ func TestRecordMovesToAnotherStoreAfterAnError(t *testing.T) {
 	require.Nil(t, readState(t, w).Record)
 	requireStoredIndex(t, 5, w, newRequest(t, w, 5))
 }
+
+func TestRecordMovesWhenItsDirectoryIsDropped(t *testing.T) {
+	first, second := t.TempDir(), t.TempDir()
+	w := openWitness("a", first)
+	requireStoredIndex(t, 5, w, newRequest(t, w, 5))
+	require.Error(t, w.SetDirectories([]string{first + "/absent"}))
+	require.NoError(t, w.SetDirectories([]string{second}))
+	require.EqualValues(t, 5, readState(t, openWitness("a", second)).Record.GetIndex())
+	requireStoredIndex(t, 6, w, newRequest(t, w, 6))
+	require.EqualValues(t, 5, readState(t, openWitness("a", first)).Record.GetIndex())
+}

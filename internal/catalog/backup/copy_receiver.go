@@ -22,14 +22,17 @@ const freeSpaceFactor = 10
 
 // copyReceiver keeps encrypted copies of local backups on a block server.
 type copyReceiver struct {
-	directory, filePrefix string
+	filePrefix   string
+	getDirectory func() string
 	// mutex is held during a request, so that a hung disk blocks only one.
 	mutex sync.Mutex
+	// directory is that of the current request.
+	directory string
 }
 
-// RegisterCopyHandler makes a block server store the copies that it receives in directory.
-func RegisterCopyHandler(mux *rpc.Mux, directory, clusterID string) {
-	receiver := &copyReceiver{directory: directory, filePrefix: formatFilePrefix(clusterID)}
+// RegisterCopyHandler makes a block server store the copies that it receives in the result of getDirectory.
+func RegisterCopyHandler(mux *rpc.Mux, getDirectory func() string, clusterID string) {
+	receiver := &copyReceiver{getDirectory: getDirectory, filePrefix: formatFilePrefix(clusterID)}
 	rpc.HandleWithPayload(mux, protocol.WriteBackupCopy, receiver.handleWrite)
 }
 
@@ -41,9 +44,10 @@ func (r *copyReceiver) handleWrite(
 		return nil, nil, errcode.InvalidArgument.Errorf("name=%q is not that of a backup of this cluster", name)
 	}
 	if !r.mutex.TryLock() {
-		return nil, nil, errcode.Unavailable.Errorf("another write of a backup to %s is in progress", r.directory)
+		return nil, nil, errcode.Unavailable.Errorf("another write of a backup to %s is in progress", r.getDirectory())
 	}
 	defer r.mutex.Unlock()
+	r.directory = r.getDirectory()
 	partialPath := filepath.Join(r.directory, "."+name)
 	if request.Offset == 0 {
 		if err := r.createPartialFile(partialPath, request.BackupSize); err != nil {

@@ -48,6 +48,7 @@ func TestEncryptedCopyNeedsTheAuthorityKey(t *testing.T) {
 
 func TestResentBackupDoesNotReplaceItsCopy(t *testing.T) {
 	receiver := &copyReceiver{directory: t.TempDir(), filePrefix: "c"}
+	receiver.getDirectory = func() string { return receiver.directory }
 	for _, content := range []string{"intact", "damaged"} {
 		request := &protocol.WriteBackupCopyRequest{Name: "c1" + fileSuffix}
 		for _, part := range []string{content, ""} {
@@ -64,6 +65,7 @@ func TestResentBackupDoesNotReplaceItsCopy(t *testing.T) {
 
 func TestReceiverPublishesOnlyCompleteCopiesAndRotatesThem(t *testing.T) {
 	receiver := &copyReceiver{directory: t.TempDir(), filePrefix: "c"}
+	receiver.getDirectory = func() string { return receiver.directory }
 	writePart := func(name string, offset uint64, part string) error {
 		request := &protocol.WriteBackupCopyRequest{Name: name + fileSuffix, Offset: offset, OldestDeletableName: "c2"}
 		_, _, err := receiver.handleWrite(t.Context(), request, []byte(part))

@@ -34,6 +34,13 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 	for _, server := range s.servers {
 		s.addServerAlerts(&alerts, server, current)
 	}
+	for _, store := range s.stores {
+		if latency, isSlow := s.slowPutLatencies[store]; isSlow {
+			alerts.add("store_slow", fmt.Sprintf("uploads to store %016x, in %q on block server %q, take %s",
+				store.Id, store.Directory, store.Server, latency.Round(time.Millisecond)),
+				"uploads avoid it; if this persists, check the disk, or run `cowstore store drain`")
+		}
+	}
 	for _, name := range s.runningRemovedNames {
 		alerts.add("block_server_removed", fmt.Sprintf("block server %q is running, but was removed and gets no data", name),
 			"it is no longer needed; if it is a new machine, give it a name that was never used")
@@ -99,13 +106,8 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 			"start it, or read its log if it is running; "+s.describeRepair(name, current))
 	}
 	if server.DrainShortfallBytes > 0 {
-		alerts.add("drain_without_space", describeShortfall(name, server.DrainShortfallBytes),
-			fmt.Sprintf("%s, or run `cowstore server drain %s --cancel`", spaceRemedy, name))
-	}
-	if latency, isSlow := s.slowPutLatencies[server]; isSlow {
-		alerts.add("store_slow",
-			fmt.Sprintf("block server %q has a store whose uploads take %s", name, latency.Round(time.Millisecond)),
-			"uploads avoid it; if this persists, check the disk")
+		alerts.add("drain_without_space", describeShortfall(departure{server: name}.describeSubject(),
+			server.DrainShortfallBytes), spaceRemedy+", or end the drain with --cancel")
 	}
 	for _, directory := range server.OpeningStores {
 		alerts.add("store_opening", fmt.Sprintf("block server %q is recovering the index of store %q", name, directory),
@@ -113,7 +115,7 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 	}
 	for _, storeError := range server.StoreErrors {
 		alerts.add("store_failed", fmt.Sprintf("block server %q has a store offline: %s", name, storeError),
-			"correct the cause or take the store out of the server's configuration, then restart the server; "+
+			"replace the disk with `cowstore store ls --failed`, `store remove` and `store add`; "+
 				"keep its data until the cluster is healthy")
 	}
 }

@@ -41,6 +41,7 @@ type serverEntry struct {
 	isProbed bool
 	// isRemovalForced permits giving up last copies. It lasts until the server reports anew, or the term ends.
 	isRemovalForced bool
+	storeRemoval    storeRemoval
 	outages         outageHistory
 	probe           probeState
 }
@@ -186,16 +187,23 @@ func (m *clusterMap) setReport(store *storeEntry, partitionID uint32, report *pr
 	}
 }
 
-// isDrained reports whether no partition lists a store of server as a member or a former member.
+// isDrained reports whether no partition lists a store of server.
 func (m *clusterMap) isDrained(server *serverEntry) bool {
-	for _, store := range server.stores {
-		for id := range store.replicas {
-			if partition := m.getPartition(id); partition != nil && slices.Contains(listStores(partition.row), store.id) {
-				return false
-			}
+	return !slices.ContainsFunc(server.stores, m.isListed)
+}
+
+// isListed reports whether a partition lists store as a member or a former member.
+func (m *clusterMap) isListed(store *storeEntry) bool {
+	for id := range store.replicas {
+		if partition := m.getPartition(id); partition != nil && slices.Contains(listStores(partition.row), store.id) {
+			return true
 		}
 	}
-	return true
+	return false
+}
+
+func (s *storeEntry) isActive() bool {
+	return getStoreState(s.server.row, s.id) == protocol.ServerState_SERVER_STATE_ACTIVE
 }
 
 // clearReports discards what heartbeats said about server.

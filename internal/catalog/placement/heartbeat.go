@@ -117,7 +117,8 @@ func (s *Service) recordHeartbeat(reader state.Reader, server *serverEntry, requ
 	}
 	s.recordContact(server, &contact{
 		time: now, storeErrors: request.StoreErrors, registration: request.Registration, session: request.Session,
-		sendsKeepalives: request.SupportsKeepalives && state.GetLevel(reader) >= feature.Level3,
+		failedDirectories: request.FailedDirectories,
+		sendsKeepalives:   request.SupportsKeepalives && state.GetLevel(reader) >= feature.Level3,
 	})
 	// A server also reports its offline stores, which may be images of another server's store, or have moved there.
 	for _, usage := range request.Usage {

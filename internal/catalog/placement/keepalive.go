@@ -54,7 +54,8 @@ func (s *Service) recordKeepalive(server *serverEntry, keepalive *protocol.Keepa
 	if seenTime > previous.time {
 		s.recordContact(server, &contact{
 			time: seenTime, storeErrors: previous.storeErrors, registration: previous.registration, session: previous.session,
-			sendsKeepalives: true, hasOverdueHeartbeat: keepalive.HasOverdueHeartbeat,
+			failedDirectories: previous.failedDirectories, sendsKeepalives: true,
+			hasOverdueHeartbeat: keepalive.HasOverdueHeartbeat,
 		})
 	}
 	return true

@@ -19,11 +19,12 @@ const serverPollInterval = 50 * time.Millisecond
 
 // contact is a server's latest heartbeat or keepalive.
 type contact struct {
-	time         time.Duration
-	storeErrors  []string
-	registration *protocol.ServerRegistration
-	session      uint64
-	timeout      time.Duration
+	time time.Duration
+	// failedDirectories is empty, or parallel to storeErrors.
+	storeErrors, failedDirectories []string
+	registration                   *protocol.ServerRegistration
+	session                        uint64
+	timeout                        time.Duration
 	// A server that sendsKeepalives is down only after its silence hasFailedProbe, because its proxies may have failed.
 	sendsKeepalives, hasFailedProbe bool
 	// hasOverdueHeartbeat means that the server's reports may be out of date.

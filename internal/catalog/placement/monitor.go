@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -36,7 +37,7 @@ func (s *Service) runMonitor(ctx context.Context) {
 			now := s.options.Scheduler.Now()
 			s.updateLiveness(now)
 			period = s.detector.getTimeout() / checksPerTimeout
-			tasks = append(s.planSilenceProbes(now), s.planPings(now)...)
+			tasks = slices.Concat(s.planSilenceProbes(now), s.planPings(now), s.planStoreRemovals(now))
 			return nil
 		})
 		for _, task := range tasks {

@@ -15,6 +15,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+const removedState = protocol.ServerState_SERVER_STATE_REMOVED
+
 // anyContactTime makes countLastCopies accept every server that is up.
 const anyContactTime = time.Duration(math.MinInt64)
 
@@ -22,15 +24,15 @@ const anyContactTime = time.Duration(math.MinInt64)
 func (s *Service) handleSetServerState(
 	ctx context.Context, request *protocol.SetServerStateRequest,
 ) (*protocol.Empty, error) {
-	if !request.Force && request.State != protocol.ServerState_SERVER_STATE_ACTIVE {
-		if err := s.checkDeparture(ctx, request); err != nil {
+	if !request.Force {
+		if _, err := s.checkDeparture(ctx, departure{server: request.Name, state: request.State}); err != nil {
 			return nil, err
 		}
 	}
 	defer s.changed.Notify()
 	err := s.readLocalMap(func(state.Reader) error {
 		if server := s.clusterMap.serversByName[request.Name]; server != nil && s.detector.isLeading {
-			server.isSilentSinceRemoval = request.State == protocol.ServerState_SERVER_STATE_REMOVED
+			server.isSilentSinceRemoval = request.State == removedState
 			server.isRemovalForced, server.removalTime = request.Force, s.options.Scheduler.Now()
 		}
 		return nil
@@ -42,75 +44,110 @@ func (s *Service) handleSetServerState(
 		&protocol.SetServerStateRequest{Name: request.Name, State: request.State})
 }
 
-// checkDeparture refuses to drain a server whose data does not fit elsewhere, and to remove a stopped one that may have
-// a last copy. It waits for heartbeats that follow the request, because a server that has just stopped counts as up.
-func (s *Service) checkDeparture(ctx context.Context, request *protocol.SetServerStateRequest) error {
+// departure is a request to change the state of a server, or of one of its stores.
+type departure struct {
+	server string
+	// store is 0 for the whole server.
+	store    uint64
+	state    protocol.ServerState
+	isForced bool
+}
+
+func (d departure) describeSubject() string {
+	if d.store != 0 {
+		return fmt.Sprintf("store %016x of block server %q", d.store, d.server)
+	}
+	return fmt.Sprintf("block server %q", d.server)
+}
+
+// selectStores returns no store for one that has failed.
+func (d departure) selectStores(server *serverEntry) []*storeEntry {
+	return slices.DeleteFunc(slices.Clone(server.stores), func(store *storeEntry) bool {
+		return d.store != 0 && store.id != d.store
+	})
+}
+
+// checkDeparture refuses to drain what does not fit elsewhere, and to remove what does not run and may have a last
+// copy. It waits for contacts that follow the request, because a server that has just stopped counts as up. isStopped
+// is true for the removal from a server that is down.
+func (s *Service) checkDeparture(ctx context.Context, request departure) (isStopped bool, err error) {
+	if request.state == protocol.ServerState_SERVER_STATE_ACTIVE {
+		return false, nil
+	}
 	if err := s.WaitForServers(ctx); err != nil {
-		return err
+		return false, err
 	}
 	scheduler := s.options.Scheduler
 	startTime := scheduler.Now()
-	return sched.Poll(ctx, scheduler, serverPollInterval, func() (isDone bool, err error) {
+	err = sched.Poll(ctx, scheduler, serverPollInterval, func() (isDone bool, err error) {
 		err = s.readMap(ctx, func(state.Reader) error {
-			server, now := s.clusterMap.serversByName[request.Name], scheduler.Now()
+			server, now := s.clusterMap.serversByName[request.server], scheduler.Now()
+			if isDone = server == nil; isDone {
+				return nil // The command reports the unknown name.
+			}
+			stores, isRemoval := request.selectStores(server), request.state == removedState
+			isStopped = isRemoval && !s.detector.isUp(server, now)
+			var partitionCount int64
 			switch {
-			case server == nil:
-				isDone = true // The command reports the unknown name.
-			case request.State != protocol.ServerState_SERVER_STATE_REMOVED || server.hasContactSince(startTime):
+			case isRemoval && !isStopped && !server.hasContactSince(startTime):
+				return nil
+			case request.isForced:
+			case isRemoval && request.store != 0 && len(stores) == 0:
+				// The map no longer says which partitions a failed store has.
+				partitionCount = s.getSummary().countEndangeredPartitions()
+			case isStopped:
+				partitionCount = s.countLastCopies(stores, startTime)
+			default:
 				isDone = true
-				return s.checkDrainSpace(server)
-			case !s.detector.isUp(server, now):
-				count := s.countLastCopies(server, startTime)
-				if isDone = count == 0; !isDone && now-startTime > 2*s.detector.getTimeout() {
-					return errcode.Conflict.Errorf("block server %q is down, and may have the last copies of blocks in %d "+
-						"partitions: start it or the other servers that are down, or add --force to give those blocks up",
-						request.Name, count)
-				}
+				return s.checkDrainSpace(stores, request.describeSubject())
+			}
+			if isDone = partitionCount == 0; !isDone && now-startTime > 2*s.detector.getTimeout() {
+				return errcode.Conflict.Errorf("%s is not running, and may have the last copies of blocks in %d partitions: "+
+					"start the servers that are down, or add --force to give those blocks up",
+					request.describeSubject(), partitionCount)
 			}
 			return nil
 		})
 		return isDone, err
 	})
+	return isStopped, err
 }
 
 func (e *serverEntry) hasContactSince(since time.Duration) bool {
 	return e.contact != nil && e.contact.time >= since
 }
 
-func (s *Service) checkDrainSpace(server *serverEntry) error {
+func (s *Service) checkDrainSpace(stores []*storeEntry, subject string) error {
 	cluster := s.buildSnapshot()
-	for _, store := range server.stores {
+	for _, store := range stores {
 		cluster.Stores[store.index].IsDraining = true
 	}
-	if shortfall := server.sumByStore(policy.MeasureDrainShortfall(cluster, s.options.Scheduler)); shortfall > 0 {
-		return errcode.Conflict.Errorf("%s: %s", describeShortfall(server.row.Registration.Name, shortfall), spaceRemedy)
+	var shortfall int64
+	shortfalls := policy.MeasureDrainShortfall(cluster, s.options.Scheduler)
+	for _, store := range stores {
+		shortfall += shortfalls[store.index]
+	}
+	if shortfall > 0 {
+		return errcode.Conflict.Errorf("%s: %s", describeShortfall(subject, shortfall), spaceRemedy)
 	}
 	return nil
 }
 
-// sumByStore adds the server's elements of values, which is parallel to the latest snapshot's stores.
-func (e *serverEntry) sumByStore(values []int64) (sum int64) {
-	for _, store := range e.stores {
-		sum += values[store.index]
-	}
-	return sum
+func describeShortfall(subject string, byteCount int64) string {
+	return fmt.Sprintf("%s of %s do not fit on the other stores, which keep %d%% of their space for uploads",
+		units.FormatSize(byteCount), subject, policy.UploadReservePercent)
 }
 
-func describeShortfall(name string, byteCount int64) string {
-	return fmt.Sprintf("%s of block server %q do not fit on the other servers, which keep %d%% of their space for uploads",
-		units.FormatSize(byteCount), name, policy.UploadReservePercent)
-}
-
-// countLastCopies counts the partitions of server of which no other server has reported every block. It considers the
+// countLastCopies counts the partitions of stores of which no other server has reported every block. It considers the
 // servers that are up and have sent a heartbeat at or after since.
-func (s *Service) countLastCopies(server *serverEntry, since time.Duration) (count int64) {
+func (s *Service) countLastCopies(stores []*storeEntry, since time.Duration) (count int64) {
 	now := s.options.Scheduler.Now()
 	isIntact := func(replica *replicaEntry) bool {
 		holder, report := replica.store.server, replica.report
-		return holder != server && s.detector.isUp(holder, now) && holder.hasContactSince(since) &&
+		return holder != stores[0].server && s.detector.isUp(holder, now) && holder.hasContactSince(since) &&
 			!holder.hasOverdueHeartbeat() && report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited
 	}
-	for _, store := range server.stores {
+	for _, store := range stores {
 		for id := range store.replicas {
 			partition := s.clusterMap.getPartition(id)
 			if partition != nil && partition.mayNeedStore(store.id) && !partition.hasCompleteCopy(isIntact) {
@@ -142,5 +179,5 @@ func (p *partitionEntry) hasCompleteCopy(isIntact func(*replicaEntry) bool) bool
 func (s *Service) shouldDeclareLost(server *serverEntry, downtime time.Duration) bool {
 	return len(server.stores) > 0 &&
 		(server.isSilentSinceRemoval || downtime >= s.settings.RepairDelay || s.clusterMap.isDrained(server)) &&
-		(server.isRemovalForced || s.countLastCopies(server, anyContactTime) == 0)
+		(server.isRemovalForced || s.countLastCopies(server.stores, anyContactTime) == 0)
 }

@@ -39,7 +39,9 @@ func applyRegisterServer(tx *state.Tx, command *placementpb.RegisterServer) (*pr
 			recordStoreBoot(tx, registration.Name, store)
 		}
 	}
-	putServer(tx, &placementpb.Server{Version: old.GetVersion(), Registration: registration, State: old.GetState()})
+	putServer(tx, &placementpb.Server{
+		Version: old.GetVersion(), Registration: registration, State: old.GetState(), StoreRecords: old.GetStoreRecords(),
+	})
 	return &protocol.Empty{}, nil
 }
 
@@ -78,17 +80,16 @@ func declareStoreLost(tx *state.Tx, store uint64) {
 }
 
 func applySetServerState(tx *state.Tx, command *protocol.SetServerStateRequest) (*protocol.Empty, error) {
-	if _, isKnown := protocol.ServerState_name[int32(command.State)]; !isKnown {
-		return nil, errcode.InvalidArgument.Errorf("server state %d is unknown", command.State)
+	if err := validateServerState(command.State); err != nil {
+		return nil, err
 	}
 	server := getServer(tx, command.Name)
 	if server == nil {
-		return nil, errcode.NotFound.Errorf("no block server is named %q: `cowstore server ls` lists them", command.Name)
+		return nil, newUnknownServerError(command.Name)
 	}
 	if isActive(server) && command.State != protocol.ServerState_SERVER_STATE_ACTIVE {
-		if machineCount := countOtherActiveMachines(tx, command.Name); machineCount < block.ReplicaCount {
-			return nil, errcode.Conflict.Errorf("without %q, %d machines would remain for %d copies: add a block server first",
-				command.Name, machineCount, block.ReplicaCount)
+		if err := checkRemainingMachines(tx, command.Name); err != nil {
+			return nil, err
 		}
 	}
 	server.State = command.State
@@ -100,14 +101,30 @@ func isActive(server *placementpb.Server) bool {
 	return server.State == protocol.ServerState_SERVER_STATE_ACTIVE
 }
 
-func countOtherActiveMachines(reader state.Reader, excludedServer string) int {
+func validateServerState(serverState protocol.ServerState) error {
+	if _, isKnown := protocol.ServerState_name[int32(serverState)]; !isKnown {
+		return errcode.InvalidArgument.Errorf("server state %d is unknown", serverState)
+	}
+	return nil
+}
+
+func newUnknownServerError(name string) error {
+	return errcode.NotFound.Errorf("no block server is named %q: `cowstore server ls` lists them", name)
+}
+
+// checkRemainingMachines requires three machines with an active store on another server than excludedServer.
+func checkRemainingMachines(reader state.Reader, excludedServer string) error {
 	machines := map[string]bool{}
 	for _, server := range serverTable.Scan(reader, nil, nil) {
-		if isActive(server) && server.Registration.Name != excludedServer && len(server.Registration.Stores) > 0 {
+		if server.Registration.Name != excludedServer && countActiveStores(server) > 0 {
 			machines[server.Registration.Machine] = true
 		}
 	}
-	return len(machines)
+	if len(machines) < block.ReplicaCount {
+		return errcode.Conflict.Errorf("without %q, %d machines would remain for %d copies: add a block server first",
+			excludedServer, len(machines), block.ReplicaCount)
+	}
+	return nil
 }
 
 func applyRecordDowntime(tx *state.Tx, command *placementpb.RecordDowntime) (*protocol.Empty, error) {

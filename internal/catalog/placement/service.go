@@ -23,6 +23,8 @@ func RegisterCommands(machine *state.Machine) {
 	registerServerCommand.Register(machine, applyRegisterServer)
 	setServerStateCommand.Register(machine, applySetServerState)
 	recordDowntimeCommand.Register(machine, applyRecordDowntime)
+	recordStoresCommand.Register(machine, applyRecordStores)
+	setStoreStateCommand.Register(machine, applySetStoreState)
 	createPartitionsCommand.Register(machine, applyCreatePartitions)
 	updatePartitionsCommand.Register(machine, applyUpdatePartitions)
 }
@@ -101,6 +103,9 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListDamagedPartitions, s.handleListDamagedPartitions)
 	rpc.Handle(mux, protocol.ListServers, s.handleListServers)
 	rpc.Handle(mux, protocol.SetServerState, s.handleSetServerState)
+	rpc.Handle(mux, protocol.ListStores, s.handleListStores)
+	rpc.Handle(mux, protocol.AddStore, s.handleAddStore)
+	rpc.Handle(mux, protocol.SetStoreState, s.handleSetStoreState)
 }
 
 // Statistics returns the service's counters.

@@ -34,7 +34,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 			cluster.Stores = append(cluster.Stores, &policy.Store{
 				Index: store.index, ID: block.StoreID(store.id),
 				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
-				Liveness: liveness, Downtime: downtime, IsDraining: !isActive(server.row),
+				Liveness: liveness, Downtime: downtime, IsDraining: !store.isActive(),
 				EarlierDowntime: server.outages.getDowntime(now - downtime),
 				IsUnreliable:    server.outages.isFlapping(now, cluster.RepairDelay) || isFaulty,
 				UsedBytes:       store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),

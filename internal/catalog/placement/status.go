@@ -29,8 +29,10 @@ type summary struct {
 	runningRemovedNames []string
 	// unregisteredRefusals describes the running servers that have never been accepted.
 	unregisteredRefusals []string
-	// slowPutLatencies has the servers with a store that is far slower than the median.
-	slowPutLatencies map[*protocol.ServerInfo]time.Duration
+	// stores has the failed ones too.
+	stores []*protocol.StoreInfo
+	// slowPutLatencies has the stores that are far slower than the median.
+	slowPutLatencies map[*protocol.StoreInfo]time.Duration
 	// writeError is why no partition is writable.
 	writeError        error
 	damagedPartitions []uint32
@@ -59,9 +61,9 @@ func (s *Service) computeSummary() *summary {
 	cluster := s.buildSnapshot()
 	result := &summary{mapVersion: s.clusterMap.version, isBootstrapping: cluster.IsBootstrapping()}
 	_, result.writeError = policy.FindWritable(cluster)
-	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
+	owners := make([]replicaOwner, len(cluster.Stores))
 	storeCounts := s.countStoresByFileSystem()
-	result.slowPutLatencies = map[*protocol.ServerInfo]time.Duration{}
+	result.slowPutLatencies = map[*protocol.StoreInfo]time.Duration{}
 	latencyLimit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
 	shortfalls := make([]int64, len(cluster.Stores))
 	if slices.ContainsFunc(cluster.Stores, func(store *policy.Store) bool { return store.IsDraining }) {
@@ -69,22 +71,22 @@ func (s *Service) computeSummary() *summary {
 	}
 	result.unregisteredRefusals = s.listUnregisteredRefusals()
 	for _, server := range s.clusterMap.servers {
-		info := s.describeServer(server, storeCounts)
-		info.DrainShortfallBytes = server.sumByStore(shortfalls)
-		result.servers = append(result.servers, info)
-		for _, store := range server.stores {
-			serversByStore[store.index] = info
-			if isActive(server.row) {
+		info, stores := s.describeServer(server), s.describeStores(server, storeCounts)
+		result.servers, result.stores = append(result.servers, info), append(result.stores, stores...)
+		for index, store := range server.stores {
+			owners[store.index] = replicaOwner{info, stores[index]}
+			stores[index].DrainShortfallBytes = shortfalls[store.index]
+			if store.isActive() {
 				result.freeBytes += store.usage.GetFreeBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
 			}
 			if latency := time.Duration(store.usage.GetMinPutLatency()); info.Up && latency > latencyLimit {
-				result.slowPutLatencies[info] = latency
+				result.slowPutLatencies[stores[index]] = latency
 			}
 		}
 	}
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
-		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)
+		result.addPartition(partition, &cluster.Partitions[index], owners, s.clusterMap.eraBase)
 		if partition.isUnreadable(cluster.Stores) && !partition.isEmptyStandby(&cluster.Partitions[index]) {
 			result.unreadablePartitionCount++
 			if !partition.hasReportedCopy() {
@@ -93,6 +95,9 @@ func (s *Service) computeSummary() *summary {
 		}
 		incrementIf(&result.lostPartitionCount,
 			partition.getMemberSummary().isUnaudited && !isAwaitingServers && !partition.hasAuditedCopy())
+	}
+	for _, owner := range owners {
+		owner.addStoreToServer()
 	}
 	result.servers = slices.DeleteFunc(result.servers, func(info *protocol.ServerInfo) bool {
 		isUnused := info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
@@ -126,7 +131,7 @@ func (s *Service) countStoresByFileSystem() map[fileSystemID]int64 {
 	return counts
 }
 
-func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystemID]int64) *protocol.ServerInfo {
+func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
 	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
 	if info.Up {
@@ -134,49 +139,69 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 		if s.detector.isUnreachable(server) {
 			info.ProbeError = server.probe.err.Error()
 		}
-		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == "" && !server.contact.mayBeStale &&
-			!server.hasOverdueHeartbeat()
+		// A failed store counts through its partitions, until they have three copies again.
+		info.Current = info.ProbeError == "" && !server.contact.mayBeStale && !server.hasOverdueHeartbeat()
 	} else {
 		info.Refusal = s.getRefusal(info.Registration.Name)
 		if info.State == protocol.ServerState_SERVER_STATE_REMOVED && !server.isRemovalForced {
-			info.LastCopyCount = s.countLastCopies(server, anyContactTime)
-		}
-	}
-	for _, store := range server.stores {
-		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
-		info.UsedBytes += store.usage.GetUsedBytes()
-		if info.Up && store.isOpening() {
-			info.Current, info.OpeningStores = false, append(info.OpeningStores, store.usage.Directory)
+			info.LastCopyCount = s.countLastCopies(server.stores, anyContactTime)
 		}
 	}
 	return info
 }
 
+// replicaOwner is where the replicas of one registered store are counted.
+type replicaOwner struct {
+	server *protocol.ServerInfo
+	store  *protocol.StoreInfo
+}
+
+func (o replicaOwner) addStoreToServer() {
+	server, store := o.server, o.store
+	server.CapacityBytes += store.CapacityBytes
+	server.UsedBytes += store.UsedBytes
+	server.MemberCount += store.MemberCount
+	server.FormerMemberCount += store.FormerMemberCount
+	server.IncompleteMoveCount += store.IncompleteMoveCount
+	server.UnreadableMoveCount += store.UnreadableMoveCount
+	server.AwaitingFullPassCount += store.AwaitingFullPassCount
+	server.DrainShortfallBytes += store.DrainShortfallBytes
+	if store.IsOpening {
+		server.Current, server.OpeningStores = false, append(server.OpeningStores, store.Directory)
+	}
+}
+
+// countEndangeredPartitions returns an upper bound of the partitions in which no running store has some block.
+func (s *summary) countEndangeredPartitions() int64 {
+	return int64(max(len(s.damagedPartitions), s.unreadablePartitionCount, s.unauditedPartitionCount))
+}
+
 func (s *summary) addPartition(
-	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo, eraBase uint64,
+	partition *partitionEntry, snapshot *policy.Partition, owners []replicaOwner, eraBase uint64,
 ) {
 	summary := partition.getMemberSummary()
 	for index, member := range snapshot.Members {
-		server := serversByStore[member.Store.Index]
-		server.MemberCount++
+		owner := owners[member.Store.Index]
+		owner.store.MemberCount++
 		if slices.ContainsFunc(partition.formerMembers, partition.isHeldByUnreadableBlock) {
-			server.UnreadableMoveCount++
+			owner.store.UnreadableMoveCount++
 		}
 		isMoveDestination := index == len(snapshot.Members)-1 && snapshot.IsMoving()
 		if !isMoveDestination && (!member.IsCurrent || member.MissingCount > 0) {
-			server.Current = false
+			owner.server.Current = false
 		}
 	}
 	for _, former := range partition.formerMembers {
-		serversByStore[former.store.index].FormerMemberCount++
+		store := owners[former.store.index].store
+		store.FormerMemberCount++
 		if !partition.hasCompleteMembers() {
-			serversByStore[former.store.index].IncompleteMoveCount++
+			store.IncompleteMoveCount++
 		}
 		if partition.isHeldByUnreadableBlock(former) {
-			serversByStore[former.store.index].UnreadableMoveCount++
+			store.UnreadableMoveCount++
 		}
 		if partition.isAwaitingFullPass(former.store, eraBase) {
-			serversByStore[former.store.index].AwaitingFullPassCount++
+			store.AwaitingFullPassCount++
 		}
 	}
 	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()

@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// ServerState is what the operator has decided for a block server.
+// ServerState is what the operator has decided for a block server or a store.
 type ServerState int32
 
 const (
@@ -217,8 +217,9 @@ type StoreUsage struct {
 	// The latest boot IDs that this directory has had. They are sent while map_version is 0, if they are known.
 	BootHistory []uint64 `protobuf:"fixed64,7,rep,packed,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
 	// If positive, the store in directory has been recovering its index for this many nanoseconds, and counts as down.
-	OpeningTime int64  `protobuf:"varint,8,opt,name=opening_time,json=openingTime,proto3" json:"opening_time,omitempty"`
-	Directory   string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	OpeningTime int64 `protobuf:"varint,8,opt,name=opening_time,json=openingTime,proto3" json:"opening_time,omitempty"`
+	// v0.3.0 sends it only with opening_time.
+	Directory string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The least latency of the last few puts, if they are recent. Unlike the mean, it stays high while clients avoid it.
 	MinPutLatency int64 `protobuf:"varint,10,opt,name=min_put_latency,json=minPutLatency,proto3" json:"min_put_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -611,8 +612,10 @@ type ServerHeartbeatRequest struct {
 	IncompletePartitions []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_partitions,json=incompletePartitions,proto3" json:"incomplete_partitions,omitempty"`
 	// The server sends keepalives if the response has a paced_interval, which v0.3.0 does not.
 	SupportsKeepalives bool `protobuf:"varint,22,opt,name=supports_keepalives,json=supportsKeepalives,proto3" json:"supports_keepalives,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Parallel to store_errors, except from v0.3.0.
+	FailedDirectories []string `protobuf:"bytes,23,rep,name=failed_directories,json=failedDirectories,proto3" json:"failed_directories,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatRequest) Reset() {
@@ -727,6 +730,13 @@ func (x *ServerHeartbeatRequest) GetSupportsKeepalives() bool {
 		return x.SupportsKeepalives
 	}
 	return false
+}
+
+func (x *ServerHeartbeatRequest) GetFailedDirectories() []string {
+	if x != nil {
+		return x.FailedDirectories
+	}
+	return nil
 }
 
 // PartitionAssignment is one store's view of a partition's entry in the cluster map.
@@ -1679,7 +1689,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\x12+\n" +
 	"\x11unavailable_count\x18\t \x01(\x03R\x10unavailableCount\x12!\n" +
 	"\fis_unaudited\x18\n" +
-	" \x01(\bR\visUnaudited\"\x90\x04\n" +
+	" \x01(\bR\visUnaudited\"\xbf\x04\n" +
 	"\x16ServerHeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
@@ -1693,7 +1703,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\tis_urgent\x18\t \x01(\bR\bisUrgent\x124\n" +
 	"\x16accepts_refused_stores\x18\x14 \x01(\bR\x14acceptsRefusedStores\x123\n" +
 	"\x15incomplete_partitions\x18\x15 \x03(\rR\x14incompletePartitions\x12/\n" +
-	"\x13supports_keepalives\x18\x16 \x01(\bR\x12supportsKeepalives\"\x9a\x04\n" +
+	"\x13supports_keepalives\x18\x16 \x01(\bR\x12supportsKeepalives\x12-\n" +
+	"\x12failed_directories\x18\x17 \x03(\tR\x11failedDirectories\"\x9a\x04\n" +
 	"\x13PartitionAssignment\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x126\n" +

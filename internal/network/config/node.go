@@ -145,7 +145,8 @@ type BlockServer struct {
 	RelayCacheSize *Size `toml:"relay_cache_size,omitempty"`
 	Node
 	Stores []Store `toml:"stores"`
-	// ConfigDirectory has the configuration file. It is empty unless LoadBlockServer has read one.
+	// ConfigPath is the configuration file, in ConfigDirectory. Both are empty unless LoadBlockServer has read one.
+	ConfigPath      string `toml:"-"`
 	ConfigDirectory string `toml:"-"`
 }
 
@@ -165,7 +166,7 @@ func LoadBlockServer(path string) (BlockServer, error) {
 	if err != nil {
 		return BlockServer{}, err
 	}
-	server.ConfigDirectory = filepath.Dir(configPath)
+	server.ConfigPath, server.ConfigDirectory = configPath, filepath.Dir(configPath)
 	for index, store := range server.Stores {
 		server.Stores[index].Directory = resolvePath(configPath, store.Directory)
 	}

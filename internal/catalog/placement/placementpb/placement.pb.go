@@ -30,7 +30,9 @@ type Server struct {
 	Registration *protocol.ServerRegistration `protobuf:"bytes,2,opt,name=registration,proto3" json:"registration,omitempty"`
 	State        protocol.ServerState         `protobuf:"varint,3,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
 	// A lower bound of the current outage in nanoseconds, from which a new leader continues to count.
-	Downtime      int64 `protobuf:"varint,4,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	Downtime int64 `protobuf:"varint,4,opt,name=downtime,proto3" json:"downtime,omitempty"`
+	// From level 3: the stores of the server's configuration, the failed ones too.
+	StoreRecords  []*StoreRecord `protobuf:"bytes,5,rep,name=store_records,json=storeRecords,proto3" json:"store_records,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,179 @@ func (x *Server) GetDowntime() int64 {
 	return 0
 }
 
+func (x *Server) GetStoreRecords() []*StoreRecord {
+	if x != nil {
+		return x.StoreRecords
+	}
+	return nil
+}
+
+type StoreRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Directory     string                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	State         protocol.ServerState   `protobuf:"varint,3,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreRecord) Reset() {
+	*x = StoreRecord{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreRecord) ProtoMessage() {}
+
+func (x *StoreRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreRecord.ProtoReflect.Descriptor instead.
+func (*StoreRecord) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StoreRecord) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *StoreRecord) GetState() protocol.ServerState {
+	if x != nil {
+		return x.State
+	}
+	return protocol.ServerState(0)
+}
+
+// RecordStores replaces the records of servers. Each store keeps the state that its row has.
+type RecordStores struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Servers       []*RecordStores_Server `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordStores) Reset() {
+	*x = RecordStores{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordStores) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordStores) ProtoMessage() {}
+
+func (x *RecordStores) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordStores.ProtoReflect.Descriptor instead.
+func (*RecordStores) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecordStores) GetServers() []*RecordStores_Server {
+	if x != nil {
+		return x.Servers
+	}
+	return nil
+}
+
+type SetStoreState struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	Record *StoreRecord           `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	// The server is down, so the store leaves its partitions at once.
+	IsLost        bool `protobuf:"varint,3,opt,name=is_lost,json=isLost,proto3" json:"is_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetStoreState) Reset() {
+	*x = SetStoreState{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetStoreState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetStoreState) ProtoMessage() {}
+
+func (x *SetStoreState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetStoreState.ProtoReflect.Descriptor instead.
+func (*SetStoreState) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SetStoreState) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *SetStoreState) GetRecord() *StoreRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *SetStoreState) GetIsLost() bool {
+	if x != nil {
+		return x.IsLost
+	}
+	return false
+}
+
 // Store is the row of a store that is not lost.
 type Store struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -104,7 +279,7 @@ type Store struct {
 
 func (x *Store) Reset() {
 	*x = Store{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[1]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -116,7 +291,7 @@ func (x *Store) String() string {
 func (*Store) ProtoMessage() {}
 
 func (x *Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[1]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -129,7 +304,7 @@ func (x *Store) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Store.ProtoReflect.Descriptor instead.
 func (*Store) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{1}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Store) GetServer() string {
@@ -162,7 +337,7 @@ type FormerMember struct {
 
 func (x *FormerMember) Reset() {
 	*x = FormerMember{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[2]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -174,7 +349,7 @@ func (x *FormerMember) String() string {
 func (*FormerMember) ProtoMessage() {}
 
 func (x *FormerMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[2]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -187,7 +362,7 @@ func (x *FormerMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerMember.ProtoReflect.Descriptor instead.
 func (*FormerMember) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *FormerMember) GetStore() uint64 {
@@ -239,7 +414,7 @@ type Partition struct {
 
 func (x *Partition) Reset() {
 	*x = Partition{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[3]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -251,7 +426,7 @@ func (x *Partition) String() string {
 func (*Partition) ProtoMessage() {}
 
 func (x *Partition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[3]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -264,7 +439,7 @@ func (x *Partition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Partition.ProtoReflect.Descriptor instead.
 func (*Partition) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Partition) GetVersion() uint64 {
@@ -337,7 +512,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[4]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +524,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[4]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +537,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Change) GetRow() isChange_Row {
@@ -417,7 +592,7 @@ type RegisterServer struct {
 
 func (x *RegisterServer) Reset() {
 	*x = RegisterServer{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[5]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +604,7 @@ func (x *RegisterServer) String() string {
 func (*RegisterServer) ProtoMessage() {}
 
 func (x *RegisterServer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[5]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +617,7 @@ func (x *RegisterServer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterServer.ProtoReflect.Descriptor instead.
 func (*RegisterServer) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RegisterServer) GetExpectedVersion() uint64 {
@@ -469,7 +644,7 @@ type RecordDowntime struct {
 
 func (x *RecordDowntime) Reset() {
 	*x = RecordDowntime{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[6]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +656,7 @@ func (x *RecordDowntime) String() string {
 func (*RecordDowntime) ProtoMessage() {}
 
 func (x *RecordDowntime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[6]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +669,7 @@ func (x *RecordDowntime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDowntime.ProtoReflect.Descriptor instead.
 func (*RecordDowntime) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecordDowntime) GetServer() string {
@@ -523,7 +698,7 @@ type CreatePartitions struct {
 
 func (x *CreatePartitions) Reset() {
 	*x = CreatePartitions{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[7]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -535,7 +710,7 @@ func (x *CreatePartitions) String() string {
 func (*CreatePartitions) ProtoMessage() {}
 
 func (x *CreatePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[7]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -548,7 +723,7 @@ func (x *CreatePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitions.ProtoReflect.Descriptor instead.
 func (*CreatePartitions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CreatePartitions) GetExpectedPartitionCount() uint64 {
@@ -597,7 +772,7 @@ type PartitionUpdate struct {
 
 func (x *PartitionUpdate) Reset() {
 	*x = PartitionUpdate{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[8]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +784,7 @@ func (x *PartitionUpdate) String() string {
 func (*PartitionUpdate) ProtoMessage() {}
 
 func (x *PartitionUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[8]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +797,7 @@ func (x *PartitionUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUpdate.ProtoReflect.Descriptor instead.
 func (*PartitionUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PartitionUpdate) GetPartition() uint32 {
@@ -722,7 +897,7 @@ type UpdatePartitions struct {
 
 func (x *UpdatePartitions) Reset() {
 	*x = UpdatePartitions{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[9]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +909,7 @@ func (x *UpdatePartitions) String() string {
 func (*UpdatePartitions) ProtoMessage() {}
 
 func (x *UpdatePartitions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[9]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,12 +922,64 @@ func (x *UpdatePartitions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdatePartitions.ProtoReflect.Descriptor instead.
 func (*UpdatePartitions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UpdatePartitions) GetUpdates() []*PartitionUpdate {
 	if x != nil {
 		return x.Updates
+	}
+	return nil
+}
+
+type RecordStores_Server struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Records       []*StoreRecord         `protobuf:"bytes,2,rep,name=records,proto3" json:"records,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecordStores_Server) Reset() {
+	*x = RecordStores_Server{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecordStores_Server) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecordStores_Server) ProtoMessage() {}
+
+func (x *RecordStores_Server) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecordStores_Server.ProtoReflect.Descriptor instead.
+func (*RecordStores_Server) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{2, 0}
+}
+
+func (x *RecordStores_Server) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RecordStores_Server) GetRecords() []*StoreRecord {
+	if x != nil {
+		return x.Records
 	}
 	return nil
 }
@@ -767,7 +994,7 @@ type CreatePartitions_Members struct {
 
 func (x *CreatePartitions_Members) Reset() {
 	*x = CreatePartitions_Members{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[10]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1006,7 @@ func (x *CreatePartitions_Members) String() string {
 func (*CreatePartitions_Members) ProtoMessage() {}
 
 func (x *CreatePartitions_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[10]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1019,7 @@ func (x *CreatePartitions_Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePartitions_Members.ProtoReflect.Descriptor instead.
 func (*CreatePartitions_Members) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{10, 0}
 }
 
 func (x *CreatePartitions_Members) GetStores() []uint64 {
@@ -824,7 +1051,7 @@ type PartitionUpdate_Replace struct {
 
 func (x *PartitionUpdate_Replace) Reset() {
 	*x = PartitionUpdate_Replace{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[11]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -836,7 +1063,7 @@ func (x *PartitionUpdate_Replace) String() string {
 func (*PartitionUpdate_Replace) ProtoMessage() {}
 
 func (x *PartitionUpdate_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[11]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -849,7 +1076,7 @@ func (x *PartitionUpdate_Replace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUpdate_Replace.ProtoReflect.Descriptor instead.
 func (*PartitionUpdate_Replace) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *PartitionUpdate_Replace) GetOldStore() uint64 {
@@ -890,7 +1117,7 @@ type PartitionUpdate_Release struct {
 
 func (x *PartitionUpdate_Release) Reset() {
 	*x = PartitionUpdate_Release{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[12]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1129,7 @@ func (x *PartitionUpdate_Release) String() string {
 func (*PartitionUpdate_Release) ProtoMessage() {}
 
 func (x *PartitionUpdate_Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[12]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1142,7 @@ func (x *PartitionUpdate_Release) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionUpdate_Release.ProtoReflect.Descriptor instead.
 func (*PartitionUpdate_Release) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{8, 1}
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{11, 1}
 }
 
 func (x *PartitionUpdate_Release) GetStore() uint64 {
@@ -936,12 +1163,26 @@ var File_internal_catalog_placement_placementpb_placement_proto protoreflect.Fil
 
 const file_internal_catalog_placement_placementpb_placement_proto_rawDesc = "" +
 	"\n" +
-	"6internal/catalog/placement/placementpb/placement.proto\x12\x12cowstore.placement\x1a'internal/model/protocol/placement.proto\"\xad\x01\n" +
+	"6internal/catalog/placement/placementpb/placement.proto\x12\x12cowstore.placement\x1a'internal/model/protocol/placement.proto\"\xf3\x01\n" +
 	"\x06Server\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12@\n" +
 	"\fregistration\x18\x02 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\x12\x1a\n" +
-	"\bdowntime\x18\x04 \x01(\x03R\bdowntime\"8\n" +
+	"\bdowntime\x18\x04 \x01(\x03R\bdowntime\x12D\n" +
+	"\rstore_records\x18\x05 \x03(\v2\x1f.cowstore.placement.StoreRecordR\fstoreRecords\"h\n" +
+	"\vStoreRecord\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
+	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12+\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xaa\x01\n" +
+	"\fRecordStores\x12A\n" +
+	"\aservers\x18\x01 \x03(\v2'.cowstore.placement.RecordStores.ServerR\aservers\x1aW\n" +
+	"\x06Server\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
+	"\arecords\x18\x02 \x03(\v2\x1f.cowstore.placement.StoreRecordR\arecords\"y\n" +
+	"\rSetStoreState\x12\x16\n" +
+	"\x06server\x18\x01 \x01(\tR\x06server\x127\n" +
+	"\x06record\x18\x02 \x01(\v2\x1f.cowstore.placement.StoreRecordR\x06record\x12\x17\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"8\n" +
 	"\x05Store\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa9\x01\n" +
@@ -1018,40 +1259,49 @@ func file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP() [
 	return file_internal_catalog_placement_placementpb_placement_proto_rawDescData
 }
 
-var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_catalog_placement_placementpb_placement_proto_goTypes = []any{
 	(*Server)(nil),                      // 0: cowstore.placement.Server
-	(*Store)(nil),                       // 1: cowstore.placement.Store
-	(*FormerMember)(nil),                // 2: cowstore.placement.FormerMember
-	(*Partition)(nil),                   // 3: cowstore.placement.Partition
-	(*Change)(nil),                      // 4: cowstore.placement.Change
-	(*RegisterServer)(nil),              // 5: cowstore.placement.RegisterServer
-	(*RecordDowntime)(nil),              // 6: cowstore.placement.RecordDowntime
-	(*CreatePartitions)(nil),            // 7: cowstore.placement.CreatePartitions
-	(*PartitionUpdate)(nil),             // 8: cowstore.placement.PartitionUpdate
-	(*UpdatePartitions)(nil),            // 9: cowstore.placement.UpdatePartitions
-	(*CreatePartitions_Members)(nil),    // 10: cowstore.placement.CreatePartitions.Members
-	(*PartitionUpdate_Replace)(nil),     // 11: cowstore.placement.PartitionUpdate.Replace
-	(*PartitionUpdate_Release)(nil),     // 12: cowstore.placement.PartitionUpdate.Release
-	(*protocol.ServerRegistration)(nil), // 13: cowstore.ServerRegistration
-	(protocol.ServerState)(0),           // 14: cowstore.ServerState
-	(*protocol.InitialSweepState)(nil),  // 15: cowstore.InitialSweepState
+	(*StoreRecord)(nil),                 // 1: cowstore.placement.StoreRecord
+	(*RecordStores)(nil),                // 2: cowstore.placement.RecordStores
+	(*SetStoreState)(nil),               // 3: cowstore.placement.SetStoreState
+	(*Store)(nil),                       // 4: cowstore.placement.Store
+	(*FormerMember)(nil),                // 5: cowstore.placement.FormerMember
+	(*Partition)(nil),                   // 6: cowstore.placement.Partition
+	(*Change)(nil),                      // 7: cowstore.placement.Change
+	(*RegisterServer)(nil),              // 8: cowstore.placement.RegisterServer
+	(*RecordDowntime)(nil),              // 9: cowstore.placement.RecordDowntime
+	(*CreatePartitions)(nil),            // 10: cowstore.placement.CreatePartitions
+	(*PartitionUpdate)(nil),             // 11: cowstore.placement.PartitionUpdate
+	(*UpdatePartitions)(nil),            // 12: cowstore.placement.UpdatePartitions
+	(*RecordStores_Server)(nil),         // 13: cowstore.placement.RecordStores.Server
+	(*CreatePartitions_Members)(nil),    // 14: cowstore.placement.CreatePartitions.Members
+	(*PartitionUpdate_Replace)(nil),     // 15: cowstore.placement.PartitionUpdate.Replace
+	(*PartitionUpdate_Release)(nil),     // 16: cowstore.placement.PartitionUpdate.Release
+	(*protocol.ServerRegistration)(nil), // 17: cowstore.ServerRegistration
+	(protocol.ServerState)(0),           // 18: cowstore.ServerState
+	(*protocol.InitialSweepState)(nil),  // 19: cowstore.InitialSweepState
 }
 var file_internal_catalog_placement_placementpb_placement_proto_depIdxs = []int32{
-	13, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
-	14, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
-	2,  // 2: cowstore.placement.Partition.former_members:type_name -> cowstore.placement.FormerMember
-	13, // 3: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
-	10, // 4: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
-	15, // 5: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
-	11, // 6: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
-	12, // 7: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
-	8,  // 8: cowstore.placement.UpdatePartitions.updates:type_name -> cowstore.placement.PartitionUpdate
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	17, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
+	18, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
+	1,  // 2: cowstore.placement.Server.store_records:type_name -> cowstore.placement.StoreRecord
+	18, // 3: cowstore.placement.StoreRecord.state:type_name -> cowstore.ServerState
+	13, // 4: cowstore.placement.RecordStores.servers:type_name -> cowstore.placement.RecordStores.Server
+	1,  // 5: cowstore.placement.SetStoreState.record:type_name -> cowstore.placement.StoreRecord
+	5,  // 6: cowstore.placement.Partition.former_members:type_name -> cowstore.placement.FormerMember
+	17, // 7: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
+	14, // 8: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
+	19, // 9: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
+	15, // 10: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
+	16, // 11: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
+	11, // 12: cowstore.placement.UpdatePartitions.updates:type_name -> cowstore.placement.PartitionUpdate
+	1,  // 13: cowstore.placement.RecordStores.Server.records:type_name -> cowstore.placement.StoreRecord
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_placement_placementpb_placement_proto_init() }
@@ -1059,12 +1309,12 @@ func file_internal_catalog_placement_placementpb_placement_proto_init() {
 	if File_internal_catalog_placement_placementpb_placement_proto != nil {
 		return
 	}
-	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[2].OneofWrappers = []any{}
-	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[4].OneofWrappers = []any{
+	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[5].OneofWrappers = []any{}
+	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[7].OneofWrappers = []any{
 		(*Change_Server)(nil),
 		(*Change_Partition)(nil),
 	}
-	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[8].OneofWrappers = []any{
+	file_internal_catalog_placement_placementpb_placement_proto_msgTypes[11].OneofWrappers = []any{
 		(*PartitionUpdate_Replace_)(nil),
 		(*PartitionUpdate_Release_)(nil),
 		(*PartitionUpdate_AddFormerMember)(nil),
@@ -1076,7 +1326,7 @@ func file_internal_catalog_placement_placementpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_placement_placementpb_placement_proto_rawDesc), len(file_internal_catalog_placement_placementpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,146 @@
+package placement
+
+import (
+	"cmp"
+	"hash/fnv"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+var (
+	recordStoresCommand  = state.NewCommand[placementpb.RecordStores, protocol.Empty](101, "RecordStores")
+	setStoreStateCommand = state.NewIdempotentCommand[placementpb.SetStoreState, protocol.Empty](102, "SetStoreState")
+)
+
+// findStoreRecord returns nil if server has no record of the store.
+func findStoreRecord(server *placementpb.Server, id uint64) *placementpb.StoreRecord {
+	for _, record := range server.StoreRecords {
+		if record.Id == id {
+			return record
+		}
+	}
+	return nil
+}
+
+// getStoreState returns the operator's decision for the store or, without one, for its server.
+func getStoreState(server *placementpb.Server, id uint64) protocol.ServerState {
+	return cmp.Or(findStoreRecord(server, id).GetState(), server.State)
+}
+
+// countActiveStores counts the registered stores of server that may receive partitions.
+func countActiveStores(server *placementpb.Server) (count int) {
+	for _, store := range server.Registration.Stores {
+		incrementIf(&count, getStoreState(server, store.Id) == protocol.ServerState_SERVER_STATE_ACTIVE)
+	}
+	return count
+}
+
+func applyRecordStores(tx *state.Tx, command *placementpb.RecordStores) (*protocol.Empty, error) {
+	for _, update := range command.Servers {
+		server := getServer(tx, update.Name)
+		if server == nil {
+			return nil, newUnknownServerError(update.Name)
+		}
+		for _, record := range update.Records {
+			record.State = findStoreRecord(server, record.Id).GetState()
+		}
+		server.StoreRecords = update.Records
+		putServer(tx, server)
+	}
+	return &protocol.Empty{}, nil
+}
+
+func applySetStoreState(tx *state.Tx, command *placementpb.SetStoreState) (*protocol.Empty, error) {
+	record, server := command.Record, getServer(tx, command.Server)
+	if server == nil {
+		return nil, newUnknownServerError(command.Server)
+	}
+	if err := validateServerState(record.State); err != nil {
+		return nil, err
+	}
+	wasActive := countActiveStores(server) > 0
+	if existing := findStoreRecord(server, record.Id); existing != nil {
+		existing.State = record.State
+	} else {
+		server.StoreRecords = append(server.StoreRecords, record)
+	}
+	if record.State == protocol.ServerState_SERVER_STATE_REMOVED && !slices.ContainsFunc(server.StoreRecords, isKept) {
+		return nil, errcode.Conflict.Errorf("store %016x is the last one of block server %q: add another first, or "+
+			"use `cowstore server remove`", record.Id, command.Server)
+	}
+	if wasActive && countActiveStores(server) == 0 {
+		if err := checkRemainingMachines(tx, command.Server); err != nil {
+			return nil, err
+		}
+	}
+	if command.IsLost && slices.ContainsFunc(server.Registration.Stores, matchStore(record.Id)) {
+		server.Registration.Stores = slices.DeleteFunc(server.Registration.Stores, matchStore(record.Id))
+		declareStoreLost(tx, record.Id)
+	}
+	putServer(tx, server)
+	return &protocol.Empty{}, nil
+}
+
+func isKept(record *placementpb.StoreRecord) bool {
+	return record.State != protocol.ServerState_SERVER_STATE_REMOVED
+}
+
+// listStoreRecords returns what the server's row should have, by its latest heartbeat if it is up.
+func (s *Service) listStoreRecords(server *serverEntry) (records []*placementpb.StoreRecord) {
+	row := server.row
+	if !s.detector.isUp(server, s.options.Scheduler.Now()) || !proto.Equal(server.contact.registration, row.Registration) {
+		return row.StoreRecords
+	}
+	addRecord := func(id uint64, directory string) {
+		records = append(records,
+			&placementpb.StoreRecord{Id: id, Directory: directory, State: findStoreRecord(row, id).GetState()})
+	}
+	for _, store := range server.stores {
+		addRecord(store.id, store.usage.GetDirectory())
+	}
+	for _, directory := range server.contact.failedDirectories {
+		addRecord(s.chooseFailedStoreID(row, directory), directory)
+	}
+	return records
+}
+
+// chooseFailedStoreID returns the ID that the store in directory had. It derives one from the path if that is unknown
+// or belongs to a working store, as after a disk has moved.
+func (s *Service) chooseFailedStoreID(server *placementpb.Server, directory string) uint64 {
+	for _, record := range server.StoreRecords {
+		if store := s.clusterMap.storesByID[record.Id]; record.Directory == directory &&
+			(store == nil || !store.isRegistered()) {
+			return record.Id
+		}
+	}
+	hash := fnv.New64a()
+	hash.Write([]byte(server.Registration.Name + "\x00" + directory))
+	return hash.Sum64()
+}
+
+// planStoreRecords brings the rows up to date, so that the stores of a server that is down can be named.
+func (s *Service) planStoreRecords(reader state.Reader) (proposals []proposal) {
+	if state.GetLevel(reader) < feature.Level3 {
+		return nil
+	}
+	isEqual := func(a, b *placementpb.StoreRecord) bool {
+		return a.Id == b.Id && a.Directory == b.Directory
+	}
+	var updates []*placementpb.RecordStores_Server
+	for _, server := range s.clusterMap.servers {
+		if records := s.listStoreRecords(server); !slices.EqualFunc(records, server.row.StoreRecords, isEqual) {
+			updates = append(updates, &placementpb.RecordStores_Server{Name: server.row.Registration.Name, Records: records})
+		}
+	}
+	for batch := range slices.Chunk(updates, maxBatchSize) {
+		proposals = append(proposals, newProposal(recordStoresCommand, &placementpb.RecordStores{Servers: batch}))
+	}
+	return proposals
+}
