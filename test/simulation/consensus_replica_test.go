@@ -138,6 +138,11 @@ func (r *replica) registerHandlers(mux *rpc.Mux) {
 	handleCommand(protocol.TrustCatalogDisk, func(received *request, complete func(error)) {
 		r.engine.TrustDisk(received.Force, complete)
 	})
+	rpc.Handle(mux, protocol.ListCatalogReplicas, func(
+		context.Context, *protocol.Empty,
+	) (*protocol.CatalogReplicaList, error) {
+		return r.engine.ListReplicas(), nil
+	})
 	mux.Wrap(r.wrapHandler)
 	r.mux = mux
 }

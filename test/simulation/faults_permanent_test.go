@@ -107,7 +107,7 @@ func listPermanentFaults() (list []permanentFault) {
 
 // Clients do not yet work around openFaults.
 var (
-	openFaults         = []string{"proxy failing Lookup", "proxy without large messages", "leader without proxies"}
+	openFaults         = []string{"proxy failing Lookup", "proxy without large messages"}
 	includesOpenFaults = flag.Bool("open-faults", false, "include the permanent faults that are known to fail")
 )
 
