@@ -1,12 +1,8 @@
 package state
 
 import (
-	"bytes"
 	"encoding/binary"
-	"errors"
 	"slices"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // Reader is a consistent view of the state. It is accessed through a Table or Counter.
@@ -79,15 +75,4 @@ func (v *view) findWrite(hash uint64, key []byte) (found row, isFound bool) {
 		}
 	}
 	return found, isFound
-}
-
-func getValue(source pebble.Reader, key string) ([]byte, bool) {
-	value, closer, err := source.Get([]byte(key))
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, false
-	}
-	checkStorage(err)
-	value = bytes.Clone(value)
-	checkStorage(closer.Close())
-	return value, true
 }

@@ -18,6 +18,7 @@ type rowCache struct {
 	generation atomic.Uint64
 	// isTableRead is indexed by prefix. The writes to other tables, such as the audit log, are not cached.
 	isTableRead [256]atomic.Bool
+	reader      pointReader
 
 	_           cpu.CacheLinePad
 	writerMutex sync.Mutex
@@ -49,7 +50,7 @@ func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []b
 	}
 	if address == 0 || firstGeneration > generation {
 		c.isTableRead[key[0]].CompareAndSwap(false, true)
-		content.value, content.exists = getValue(stored, string(key))
+		content.value, content.exists = c.reader.readValue(stored, key)
 		firstGeneration = generation
 	} else if segment == segments.current {
 		return content
