@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -20,6 +21,9 @@ func NewCatalogSource(replica *consensus.Replica, server *catalogserver.Server) 
 	return func(scrape Scrape) {
 		addConsensus(scrape, replica.Statistics())
 		addLeaderCounters(scrape, server)
+		for name, queue := range server.GetQueueStatistics() {
+			addAdmission(scrape.withLabels(prometheus.Labels{"queue": name}), queue)
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 		defer cancel()
 		// The read fails on every replica but the leader.
@@ -42,6 +46,12 @@ func addConsensus(scrape Scrape, raft consensus.Statistics) {
 	addCounter(scrape, "raft_leader_changes_total", "Times that the replica learned of a leader.", raft.LeaderChangeCount)
 	addCounter(scrape, "raft_log_syncs_total", "Durable writes of the log.", raft.SyncCount)
 	addCounter(scrape, "raft_snapshots_total", "Snapshots installed.", raft.SnapshotCount)
+}
+
+func addAdmission(scrape Scrape, queue flow.Statistics) {
+	addGauge(scrape, "catalog_queue_waiting_requests", "Requests that wait for admission.", queue.WaitingCount)
+	addCounter(scrape, "catalog_queue_wait_seconds_total", "Time that admitted requests waited.", queue.WaitTime.Seconds())
+	addCounter(scrape, "catalog_queue_shed_total", "Requests that were refused as overloaded.", queue.ShedCount)
 }
 
 // addLeaderCounters adds the counters that grow while the replica leads.
