@@ -191,6 +191,7 @@ func openMachine(node config.Catalog, fileSystem vfs.FS) (*state.Machine, error)
 		FS:        fileSystem,
 		Directory: filepath.Join(node.DataDirectory, stateDirectoryName),
 		Logger:    slog.Default(),
+		CacheSize: state.ComputeCacheSize(),
 	})
 	if err == nil {
 		catalogserver.RegisterCommands(machine)

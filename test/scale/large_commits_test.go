@@ -3,6 +3,7 @@ package scale_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -62,7 +63,8 @@ func measureLatency(b *testing.B, name string, workload load.Workload, step func
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 	reports := make(chan load.Report, 1)
-	go func() { reports <- load.Run(ctx, workload, load.Options{Duration: stepTimeout, Rate: *commitRate}) }()
+	options := load.Options{Duration: stepTimeout, Rate: *commitRate, Seed: rand.Uint64()}
+	go func() { reports <- load.Run(ctx, workload, options) }()
 	measureStep(b, name, step)
 	cancel()
 	report := <-reports
@@ -70,5 +72,5 @@ func measureLatency(b *testing.B, name string, workload load.Workload, step func
 	reportMetric(b, report.PublishP99Milliseconds, name+"-commit-p99-ms")
 	reportMetric(b, report.ReadP50Milliseconds, name+"-lookup-p50-ms")
 	reportMetric(b, report.ReadP99Milliseconds, name+"-lookup-p99-ms")
-	reportMetric(b, float64(report.ErrorCount), name+"-errors")
+	require.Empty(b, report.ErrorSamples)
 }

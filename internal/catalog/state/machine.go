@@ -29,8 +29,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
-const defaultCacheSize = 256 << 20
-
 // headerKey holds the format version, the applied index and the consensus metadata. No table has prefix 0.
 // The format version is the feature level. It covers the tables, the commands and the snapshot stream.
 const headerKey = "\x00"
@@ -41,7 +39,7 @@ type Options struct {
 	Directory string
 	// Logger may be nil.
 	Logger *slog.Logger
-	// CacheSize bounds the block cache, from which the other memory limits derive. 0 selects 256 MiB.
+	// CacheSize bounds the block cache. The other memory limits derive from it, up to baseCacheSize, which 0 selects.
 	CacheSize int64
 }
 
@@ -79,7 +77,7 @@ func Open(options Options) (*Machine, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	if options.CacheSize == 0 {
-		options.CacheSize = defaultCacheSize
+		options.CacheSize = baseCacheSize
 	}
 	dbOptions := newPebbleOptions(options)
 	fileNames, err := options.FS.List(options.Directory)
@@ -118,7 +116,8 @@ func Open(options Options) (*Machine, error) {
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
-	machine.storage = newStorage(db, int(options.CacheSize/8), int(options.CacheSize/2), machine.discardSpeculation)
+	baseSize := int(min(options.CacheSize, baseCacheSize))
+	machine.storage = newStorage(db, baseSize/8, baseSize/2, machine.discardSpeculation)
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
@@ -138,7 +137,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 		DisableWAL:         true,
 		CacheSize:          options.CacheSize,
 		// A full write buffer exceeds the memtable, so Pebble flushes it as it is, without building a skip list.
-		MemTableSize:                uint64(options.CacheSize / 64),
+		MemTableSize:                uint64(min(options.CacheSize, baseCacheSize) / 64),
 		MemTableStopWritesThreshold: 32,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },

@@ -1,0 +1,20 @@
+package state
+
+import "github.com/KimMachineGun/automemlimit/memlimit"
+
+const (
+	baseCacheSize = 256 << 20
+	maxCacheSize  = 4 << 30
+	// The cache is on Go's heap, where it takes twice its size, and the kernel caches the compressed files.
+	memoryPerCacheByte = 16
+)
+
+// ComputeCacheSize returns the Options.CacheSize for the memory of this machine, or of the process's control group.
+// A state takes only as much of the cache as it has read.
+func ComputeCacheSize() int64 {
+	memorySize, _ := memlimit.FromSystem() // An unknown size is 0.
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		memorySize = min(memorySize, limit)
+	}
+	return int64(min(max(memorySize/memoryPerCacheByte, baseCacheSize), maxCacheSize))
+}
