@@ -2,11 +2,13 @@ package transport
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
@@ -19,18 +21,35 @@ const (
 	stalledWriteTimeout = time.Second
 )
 
+// sharedMemory is the response memory of a server. It signals a wait, so that an idle server needs no timer.
+type sharedMemory struct {
+	*semaphore.Weighted
+	waiterCount atomic.Int64
+	exhausted   sched.Signal
+}
+
+func newSharedMemory(size int64) *sharedMemory {
+	return &sharedMemory{Weighted: semaphore.NewWeighted(size), exhausted: sched.NewSignal()}
+}
+
+func (m *sharedMemory) acquireBytes(ctx context.Context, size int) (int64, error) {
+	if ctx.Err() == nil && m.TryAcquire(int64(size)) {
+		return int64(size), nil
+	}
+	m.waiterCount.Add(1)
+	defer m.waiterCount.Add(-1)
+	m.exhausted.Notify()
+	return acquireBytes(ctx, m.Weighted, size)
+}
+
 // evictStalledClients frees the response memory of clients that have stopped reading, until ctx ends. It closes their
 // connections only while a response waits for that memory, so a pause that delays nobody has the whole transferTimeout.
 func (s *Server) evictStalledClients(ctx context.Context) {
-	ticks := time.Tick(stalledWriteTimeout / 4)
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
+	for memory := s.responseMemory; ctx.Err() == nil; {
+		if memory.waiterCount.Load() == 0 {
+			sched.System.Wait(ctx, memory.exhausted, sched.NoTimeout)
 		}
-		// Acquiring 0 bytes fails only if the semaphore has waiters.
-		if s.responseMemory.TryAcquire(0) {
+		if sched.Sleep(ctx, sched.System, stalledWriteTimeout/4) != nil || memory.waiterCount.Load() == 0 {
 			continue
 		}
 		for key := range s.clients.Range {
@@ -45,9 +64,10 @@ func (s *Server) evictStalledClients(ctx context.Context) {
 
 // responseReservation is the memory of one response. It counts against both its connection and the server.
 type responseReservation struct {
-	connectionMemory, serverMemory *semaphore.Weighted
-	connectionBytes, serverBytes   int64
-	stopEarlyRelease               func() bool
+	connectionMemory             *semaphore.Weighted
+	serverMemory                 *sharedMemory
+	connectionBytes, serverBytes int64
+	stopEarlyRelease             func() bool
 }
 
 func (r *responseReservation) ReserveMemory(ctx context.Context, size int) (err error) {
@@ -56,7 +76,7 @@ func (r *responseReservation) ReserveMemory(ctx context.Context, size int) (err 
 		// A cancelled read from a disk that hangs must not block the connection's reads from other disks.
 		heldBytes := r.connectionBytes
 		r.stopEarlyRelease = context.AfterFunc(ctx, func() { r.connectionMemory.Release(heldBytes) })
-		r.serverBytes, err = acquireBytes(ctx, r.serverMemory, size)
+		r.serverBytes, err = r.serverMemory.acquireBytes(ctx, size)
 	}
 	return err
 }

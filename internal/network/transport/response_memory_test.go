@@ -85,7 +85,7 @@ func TestStalledClientStaysConnectedWhileMemoryIsFree(t *testing.T) {
 }
 
 func TestCancelledHandlerFreesConnectionMemoryOnce(t *testing.T) {
-	connectionMemory, serverMemory := semaphore.NewWeighted(10), semaphore.NewWeighted(10)
+	connectionMemory, serverMemory := semaphore.NewWeighted(10), newSharedMemory(10)
 	reservation := responseReservation{connectionMemory: connectionMemory, serverMemory: serverMemory}
 	ctx, cancel := context.WithCancel(t.Context())
 	require.NoError(t, reservation.ReserveMemory(ctx, 10))

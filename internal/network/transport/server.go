@@ -59,7 +59,7 @@ type Server struct {
 	connections    *semaphore.Weighted
 	requestMemory  *semaphore.Weighted
 	payloadMemory  *semaphore.Weighted
-	responseMemory *semaphore.Weighted
+	responseMemory *sharedMemory
 	// These are the parts of requestMemory and payloadMemory for frames that may take any time to arrive.
 	slowRequestMemory, slowPayloadMemory *semaphore.Weighted
 	// clients has the *stream of each open connection as a key.
@@ -85,7 +85,7 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		connections:       semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
 		requestMemory:     semaphore.NewWeighted(requestMemoryLimit),
 		payloadMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
-		responseMemory:    semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
+		responseMemory:    newSharedMemory(responseMemoryLimit + options.QueuedBytes),
 		slowRequestMemory: semaphore.NewWeighted(requestMemoryLimit / 2),
 		slowPayloadMemory: semaphore.NewWeighted((requestMemoryLimit + options.QueuedBytes) / 2),
 		handshakes:        newHandshakeSlots(),
