@@ -36,6 +36,9 @@ func getShardPolicy(directory string) shardPolicy {
 	case directory == "./test/upgrade":
 		// Its tests share the builds of earlier releases.
 		return shardPolicy{0, 4, rankWideTest}
+	case directory == "./test/scale/simulation":
+		// It is the longest job.
+		return shardPolicy{1, 4, rankBuild}
 	case strings.HasSuffix(directory, "/simulation"):
 		return shardPolicy{1, 4, rankWideTest}
 	case strings.HasPrefix(directory, "./test/"):

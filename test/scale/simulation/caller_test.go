@@ -1,0 +1,199 @@
+//go:build measurements
+
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
+
+const (
+	// frameOverhead is that of a frame's header and its TLS record.
+	frameOverhead = 48
+	// A new connection takes a round trip for TCP and one for TLS.
+	handshakeRoundTripCount, handshakeSize = 2, 1500
+	maxCallTimeout                         = 10 * time.Minute
+	oneWayQueueLength                      = 1 << 14
+)
+
+// listener counts the requests that it dispatches.
+type listener struct {
+	mux          *rpc.Mux
+	countRequest func(method *rpc.Descriptor)
+}
+
+// caller is an rpc.Caller that has one connection to each address, as transport.Client does.
+type caller struct {
+	network  *network
+	source   *host
+	identity rpc.Peer
+
+	mutex       sync.Mutex
+	connections map[string]*connection
+}
+
+type connection struct {
+	*caller
+	requests, responses stream
+	// ready is closed after the handshake.
+	ready chan struct{}
+	// getOneWayQueue returns the queue of a goroutine that executes one-way requests in order.
+	getOneWayQueue func() chan<- func()
+}
+
+func (n *network) newCaller(source *host, identity rpc.Peer) *caller {
+	return &caller{network: n, source: source, identity: identity, connections: map[string]*connection{}}
+}
+
+// getConnection returns nil if no process listens at address.
+func (c *caller) getConnection(address string) *connection {
+	stored, _ := c.network.hosts.Load(address)
+	destination, _ := stored.(*host)
+	if destination == nil || destination.listener.Load() == nil || destination.lifetime.Err() != nil {
+		return nil
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.connections[address] == nil {
+		opened := &connection{
+			caller: c, ready: make(chan struct{}),
+			requests:  stream{source: c.source, destination: destination},
+			responses: stream{source: destination, destination: c.source},
+		}
+		opened.getOneWayQueue = sync.OnceValue(opened.startOneWayQueue)
+		opened.continueHandshake(2 * handshakeRoundTripCount)
+		c.connections[address] = opened
+	}
+	return c.connections[address]
+}
+
+func (c *connection) continueHandshake(remainingCount int) {
+	if remainingCount == 0 {
+		close(c.ready)
+		return
+	}
+	direction := []*stream{&c.requests, &c.responses}[remainingCount%2]
+	c.network.sendMessage(message{direction, handshakeSize, func() { c.continueHandshake(remainingCount - 1) }})
+}
+
+func (c *connection) startOneWayQueue() chan<- func() {
+	queue := make(chan func(), oneWayQueueLength)
+	go func() {
+		for {
+			select {
+			case execute := <-queue:
+				execute()
+			case <-c.requests.destination.lifetime.Done():
+				return
+			}
+		}
+	}()
+	return queue
+}
+
+// SetFlushInterval paces both directions, as a proxy's transport and the replica's do.
+func (c *caller) SetFlushInterval(address string, interval time.Duration) {
+	if paced := c.getConnection(address); paced != nil {
+		paced.requests.flushInterval.Store(int64(interval))
+		paced.responses.flushInterval.Store(int64(interval))
+	}
+}
+
+// Call implements rpc.Caller. The death of the destination resets the connection at once.
+func (c *caller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	used := c.getConnection(address)
+	if used == nil || c.source.lifetime.Err() != nil {
+		time.Sleep(2 * (latencyTickCount + 1) * tickInterval)
+		return rpc.Message{}, errcode.Unreachable.Errorf("%s refused the connection", address)
+	}
+	if !used.waitForSignal(ctx, used.ready) || ctx.Err() != nil {
+		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s: %v", method.Name, address, ctx.Err())
+	}
+	sent := &call{
+		connection: used, method: method, body: bytes.Clone(body), payload: bytes.Join(payload, nil),
+		openEnvelope: rpc.GetEnvelope(ctx).Open, timeout: maxCallTimeout, answered: make(chan struct{}),
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		sent.timeout = min(time.Until(deadline)+time.Millisecond, maxCallTimeout)
+	}
+	c.network.sendMessage(message{&used.requests, frameOverhead + len(sent.body) + len(sent.payload), sent.receiveRequest})
+	switch {
+	case method.OneWay:
+		return rpc.Message{}, nil
+	case used.waitForSignal(ctx, sent.answered):
+		return sent.response, sent.err
+	case ctx.Err() == nil:
+		return rpc.Message{}, errcode.NoResponse.Errorf("%s reset the connection", address)
+	}
+	c.network.sendMessage(message{&used.requests, frameOverhead, func() { sent.cancelHandler() }})
+	return rpc.Message{}, errcode.NoResponse.Errorf("%s got no response from %s: %w", method.Name, address, ctx.Err())
+}
+
+func (c *connection) waitForSignal(ctx context.Context, signal <-chan struct{}) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+	}
+	select {
+	case <-signal:
+		return true
+	case <-ctx.Done():
+	case <-c.source.lifetime.Done():
+	case <-c.requests.destination.lifetime.Done():
+	}
+	return false
+}
+
+// call is a request in flight.
+type call struct {
+	*connection
+	method        *rpc.Descriptor
+	body, payload []byte
+	openEnvelope  func(context.Context) context.Context
+	// As on the wire, timeout counts from the request's arrival.
+	timeout       time.Duration
+	cancelHandler context.CancelFunc
+
+	answered chan struct{}
+	response rpc.Message
+	err      error
+}
+
+func (c *call) receiveRequest() {
+	destination := c.requests.destination
+	ctx, cancel := context.WithTimeout(destination.lifetime, c.timeout)
+	c.cancelHandler = cancel
+	execute := func() {
+		defer cancel()
+		server := destination.listener.Load()
+		server.countRequest(c.method)
+		response, err := server.mux.Dispatch(c.openEnvelope(rpc.WithPeer(ctx, c.identity)), c.method.ID, c.body, c.payload)
+		if !c.method.OneWay && destination.lifetime.Err() == nil {
+			c.sendResponse(response, err)
+		}
+	}
+	if c.method.OneWay {
+		c.getOneWayQueue() <- execute
+	} else {
+		go execute()
+	}
+}
+
+func (c *call) sendResponse(response rpc.Message, err error) {
+	size := frameOverhead + len(response.Body)
+	if response.Payload != nil {
+		size += len(response.Payload.Bytes)
+	}
+	if c.response = response; err != nil {
+		c.response, c.err = rpc.Message{}, errcode.Convert(err)
+	}
+	c.network.sendMessage(message{&c.responses, size, func() { close(c.answered) }})
+}

@@ -1,0 +1,170 @@
+//go:build measurements
+
+package simulation
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	clusterID = "simulation"
+	tokenKey  = "simulation"
+	rackCount = 30
+	// These two are those of package node.
+	catalogTimeout         = 30 * time.Second
+	membershipPollInterval = 500 * time.Millisecond
+)
+
+var administrator = rpc.Peer{Name: "admin", Role: rpc.RoleAdmin}
+
+// cluster has the nodes, which run until the end of the test unless they are killed.
+type cluster struct {
+	t       *testing.T
+	ctx     context.Context
+	network *network
+	// tasks ends before the disks are closed.
+	tasks     sync.WaitGroup
+	closeDisk []func() error
+
+	catalogs         []*catalogHost
+	catalogAddresses []string
+	proxies          []*host
+	operator         *catalogclient.Client
+	// catalogRequestCounts maps the name of a method to an *atomic.Int64 that counts its requests at all replicas.
+	catalogRequestCounts sync.Map
+}
+
+// startCluster runs in a synctest bubble. It returns when the cluster is healthy.
+func startCluster(t *testing.T) *cluster {
+	// A bubble's clock begins before the origin of sched.System.
+	time.Sleep(time.Hour - sched.System.Now())
+	ctx, cancel := context.WithCancel(context.Background())
+	c := &cluster{t: t, ctx: ctx, network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)}}
+	t.Cleanup(func() {
+		cancel()
+		c.tasks.Wait()
+		// Detached tasks end with their timeouts.
+		time.Sleep(maxCallTimeout)
+		for _, closeDisk := range c.closeDisk {
+			require.NoError(t, closeDisk())
+		}
+	})
+	c.tasks.Go(func() { c.network.runTicks(ctx) })
+	c.startCatalogs()
+	caller := c.network.newCaller(c.addHost("operator"), administrator)
+	c.operator = catalogclient.New(sched.System, caller, c.catalogAddresses, catalogTimeout)
+	c.startProxies()
+	for index := range *serverCount {
+		c.startBlockServer(index)
+	}
+	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
+		status := callCatalog(c, protocol.GetStatus, &protocol.Empty{})
+		if status.Healthy && countDownNodes(status) == 0 && len(status.Nodes) >= *serverCount+*catalogCount+*proxyCount {
+			return c
+		}
+		require.True(t, time.Now().Before(deadline), "the cluster has %d nodes, of which %d are down, and alerts=%v",
+			len(status.Nodes), countDownNodes(status), status.Alerts)
+	}
+}
+
+func countDownNodes(status *protocol.ClusterStatus) (count int) {
+	for _, node := range status.Nodes {
+		if !node.Up {
+			count++
+		}
+	}
+	return count
+}
+
+func callCatalog[Request, Response any](c *cluster, method rpc.Method[Request, Response], request *Request) *Response {
+	response, err := catalogclient.Call(c.ctx, c.operator, method, request)
+	require.NoError(c.t, err)
+	return response
+}
+
+func (c *cluster) addHost(name string) *host {
+	added := &host{name: name}
+	added.lifetime, added.kill = context.WithCancel(c.ctx)
+	c.network.hosts.Store(name, added)
+	return added
+}
+
+func (c *cluster) runTasks(target *host, tasks ...func(context.Context)) {
+	for _, task := range tasks {
+		c.tasks.Go(func() { task(target.lifetime) })
+	}
+}
+
+func newLogger(name string) *slog.Logger {
+	if !*printsLog {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(os.Stdout, nil)).With("node", name)
+}
+
+func formatRack(index int) string { return fmt.Sprint("rack-", index%rackCount) }
+
+func (c *cluster) countCatalogRequest(method *rpc.Descriptor) {
+	count, isKnown := c.catalogRequestCounts.Load(method.Name)
+	if !isKnown {
+		count, _ = c.catalogRequestCounts.LoadOrStore(method.Name, new(atomic.Int64))
+	}
+	count.(*atomic.Int64).Add(1)
+}
+
+func registerNodeCheck(
+	mux *rpc.Mux, caller rpc.Caller, clients *nodecheck.ClientCounters, leaderClock *nodecheck.LeaderClock,
+) {
+	nodecheck.RegisterHandler(mux, sched.System, caller, func() *tls.Certificate { return nil }, clients, leaderClock,
+		auth.LeaseTokenKey(tokenKey))
+}
+
+// startBlockServer starts the production services on one empty store.
+func (c *cluster) startBlockServer(index int) {
+	name, disk := fmt.Sprint("server-", index), storetest.NewUncrashableDisk()
+	started, logger := c.addHost(name), newLogger(name)
+	opened, err := store.Open(store.Options{
+		FS: disk, Directory: "/store", ClusterID: clusterID, Capacity: 1 << 40, CacheSize: 1 << 20,
+		Random: rand.NewPCG(uint64(index), 0),
+	})
+	require.NoError(c.t, err)
+	c.closeDisk = append(c.closeDisk, opened.Close)
+	caller := c.network.newCaller(started, rpc.Peer{Name: name, Role: rpc.RoleServer, Kind: rpc.KindBlockServer})
+	catalog := catalogclient.New(sched.System, caller, c.catalogAddresses, catalogTimeout)
+	catalog.ObserveClientCount(uint64(*serverCount))
+	catalog.PreferFollowers()
+	server := blockserver.New(blockserver.Options{
+		Scheduler: sched.System, Logger: logger, Caller: caller, Catalog: catalog, TokenKey: auth.LeaseTokenKey(tokenKey),
+		Stores: []*store.Store{opened}, Name: name, Address: name, Machine: name, Rack: formatRack(index),
+	})
+	mux := new(rpc.Mux)
+	server.RegisterHandlers(mux)
+	rpc.Handle(mux, protocol.SyncWitness, witness.Open(witness.Options{
+		FS: disk, Directories: []string{"/store"}, Name: name, Random: sched.System, Logger: logger,
+	}).Sync)
+	registerNodeCheck(mux, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
+	started.listener.Store(&listener{mux, func(*rpc.Descriptor) {}})
+	c.runTasks(started, server.Run, func(ctx context.Context) { catalog.FollowMembership(ctx, membershipPollInterval) })
+}

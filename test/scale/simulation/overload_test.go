@@ -1,0 +1,162 @@
+//go:build measurements
+
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"maps"
+	"regexp"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+)
+
+var (
+	clientCount  = flag.Int("clients", 10_000, "number of clients")
+	serverCount  = flag.Int("servers", 1200, "number of block servers")
+	catalogCount = flag.Int("catalogs", 5, "number of catalog replicas")
+	proxyCount   = flag.Int("proxies", 16, "number of proxies")
+	// The hosts of journal/full-size-baseline.md passed 130,000 segments a second, of which a quarter carried no data.
+	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
+	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of four times the load, or 0")
+	recoverySeconds = flag.Int64("recovery-seconds", 3, "time after a fault or an overload until the limits must hold")
+	printsLog       = flag.Bool("print-log", false, "print the log messages of the nodes")
+
+	digitsPattern = regexp.MustCompile(`\d+`)
+)
+
+// phase is an interval of Unix time with one load.
+type phase struct {
+	name       string
+	start, end int64
+	// electionCount is the growth of the term. downCount is the number of nodes that count as down near the end.
+	electionCount uint64
+	downCount     int
+}
+
+func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(200))
+	synctest.Test(t, func(t *testing.T) {
+		w := startWorkload(startCluster(t))
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		idle := w.runPhase("idle", 2, 0)
+		w.runPhase("start", 2, 0.25)
+		steady := w.runPhase("steady", 1, 1)
+		// The operations that are in flight at the kill belong to this phase.
+		beforeElection := w.runPhase("before election", 1, 1)
+		leader, _ := w.findLeader()
+		require.NotNil(t, leader)
+		leader.kill()
+		election := w.runPhase("election", *recoverySeconds, 1)
+		normalPhases := []phase{steady, w.runPhase("after election", 1, 1)}
+		var overload, recovery phase
+		if *overloadSeconds > 0 {
+			overload, recovery = w.runPhase("overload", *overloadSeconds, 4), w.runPhase("recovery", *recoverySeconds, 1)
+			normalPhases = append(normalPhases, w.runPhase("after overload", 1, 1))
+		}
+		drain := w.runPhase("drain", 3, 0)
+		w.stopOperations()
+		w.logTimeline(idle.end, drain.start)
+
+		for _, kind := range operationKinds {
+			for _, normal := range normalPhases {
+				sum := w.timeline.SumSeconds(kind.name, normal.start, normal.end)
+				assert.LessOrEqual(t, float64(sum.FailedCount), kind.rate/1000, "failures of kind=%s in %+v", kind.name, normal)
+				assert.LessOrEqual(t, sum.Latencies.GetPercentile(99), kind.latencyLimit,
+					"p99 of kind=%s in %+v", kind.name, normal)
+			}
+			sum := w.timeline.SumSeconds(kind.name, beforeElection.start, election.end)
+			assert.LessOrEqual(t, float64(sum.FailedCount), 60*kind.rate/1000,
+				"failures of kind=%s around the election, against 0.1%% of a minute's operations", kind.name)
+			for second := overload.start; second < overload.end; second++ {
+				timelyCount := countTimely(w.timeline.SumSeconds(kind.name, second, second+1), kind.latencyLimit)
+				assert.GreaterOrEqual(t, float64(timelyCount), kind.rate,
+					"successes of kind=%s within its limit in second=%d of the overload", kind.name, second-overload.start)
+			}
+		}
+		for _, stable := range append(normalPhases, overload, recovery, drain) {
+			expectedDownCount := 0
+			if stable.start > election.start {
+				expectedDownCount = 1
+			}
+			assert.Zero(t, stable.electionCount, "elections in %+v", stable)
+			assert.Equal(t, expectedDownCount, stable.downCount, "down nodes in %+v", stable)
+		}
+	})
+}
+
+// runPhase logs the packets and the requests of the catalog replicas.
+func (w *workload) runPhase(name string, seconds int64, loadFactor float64) phase {
+	w.loadFactor.Store(&loadFactor)
+	_, firstTerm := w.findLeader()
+	ended := phase{name: name, start: time.Now().Unix(), end: time.Now().Unix() + seconds, downCount: -1}
+	w.catalogRequestCounts.Clear()
+	for _, counted := range w.listCountedHosts() {
+		counted.packetCount.Store(0)
+	}
+	time.Sleep(time.Until(time.Unix(ended.end, 0)) - statusTimeout)
+	if leader, _ := w.findLeader(); leader != nil {
+		ended.downCount = leader.countDownNodes()
+	}
+	time.Sleep(time.Until(time.Unix(ended.end, 0)))
+
+	var packetRates, requestRates []string
+	_, lastTerm := w.findLeader()
+	ended.electionCount = lastTerm - firstTerm
+	for _, counted := range w.listCountedHosts() {
+		packetRates = append(packetRates, fmt.Sprint(counted.name, "=", counted.packetCount.Load()/seconds))
+	}
+	for method, count := range w.catalogRequestCounts.Range {
+		if rate := count.(*atomic.Int64).Load() / seconds; rate >= 20 {
+			requestRates = append(requestRates, fmt.Sprint(method, "=", rate))
+		}
+	}
+	slices.Sort(requestRates)
+	w.t.Logf("phase=%q load=%g term=%d down_count=%d\n  packets/s: %s\n  the catalog's requests/s: %s", name, loadFactor,
+		lastTerm, ended.downCount, strings.Join(packetRates, " "), strings.Join(requestRates, " "))
+	return ended
+}
+
+// listCountedHosts returns the catalog replicas and one proxy.
+func (w *workload) listCountedHosts() (hosts []*host) {
+	for _, catalog := range w.catalogs {
+		hosts = append(hosts, catalog.host)
+	}
+	return append(hosts, w.proxies[:min(len(w.proxies), 1)]...)
+}
+
+func countTimely(interval *load.Interval, limit time.Duration) (count int64) {
+	for microseconds, added := range interval.Latencies {
+		if microseconds <= limit.Microseconds() {
+			count += added
+		}
+	}
+	return count
+}
+
+func (w *workload) logTimeline(start, end int64) {
+	var text strings.Builder
+	for second := start; second < end; second++ {
+		fmt.Fprintf(&text, "\n%3d", second-start)
+		for _, kind := range operationKinds {
+			sum := w.timeline.SumSeconds(kind.name, second, second+1)
+			fmt.Fprintf(&text, " | %s: succeeded=%-6d timely=%-6d failed=%-6d p50=%-7s p99=%-7s", kind.name,
+				sum.Latencies.CountOperations(), countTimely(sum, kind.latencyLimit), sum.FailedCount,
+				sum.Latencies.GetPercentile(50), sum.Latencies.GetPercentile(99))
+		}
+	}
+	for _, message := range slices.Sorted(maps.Keys(w.errorCounts)) {
+		fmt.Fprintf(&text, "\n%7d %s", w.errorCounts[message], message)
+	}
+	w.t.Log("operations by the second of their start:", text.String())
+}
