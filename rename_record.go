@@ -8,12 +8,10 @@ import (
 )
 
 // RenameRecord is what a catalog replica knows of the last rename to a file's name. A mount uses it to detect
-// conflicts. Replicas keep these records only in memory.
+// conflicts. Below feature level 3, replicas keep these records only in memory.
 type RenameRecord struct {
-	// Revision compares with NameLock.Revision, and Version is the file's after the rename. Both are 0 if none is known.
-	// A rename with SourceVersion to an absent name leaves Version as it was.
+	// Revision compares with NameLock.Revision. It is 0 if no rename is known.
 	Revision uint64
-	Version  Version
 	// CompleteAfter is a revision that no unknown rename exceeds.
 	CompleteAfter uint64
 }
@@ -25,7 +23,7 @@ func (c *Client) FindLastRename(ctx context.Context, path string) (RenameRecord,
 	if record == nil {
 		return RenameRecord{CompleteAfter: math.MaxUint64}, err
 	}
-	return RenameRecord{record.Revision, Version(record.Version), record.CompleteAfter}, nil
+	return RenameRecord{Revision: record.Revision, CompleteAfter: record.CompleteAfter}, nil
 }
 
 // StatMovedFile is Stat of the inode path of reader's file. It also follows a rename over another file whose retention

@@ -6,6 +6,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"google.golang.org/protobuf/proto"
 )
@@ -39,7 +40,8 @@ func MergeRevocations(first, second *protocol.RevocationList) *protocol.Revocati
 		mergeIDs(first.GetValidCredentialIds(), second.GetValidCredentialIds()), union.IsRevoked)
 	restrictions := slices.Concat(first.GetRestrictions(), second.GetRestrictions())
 	slices.SortFunc(restrictions, func(left, right *protocol.Restriction) int {
-		return cmp.Or(cmp.Compare(left.CredentialId, right.CredentialId), cmp.Compare(right.Revision, left.Revision))
+		return cmp.Or(cmp.Compare(left.CredentialId, right.CredentialId),
+			cmp.Compare(getMarkedRevision(right), getMarkedRevision(left)))
 	})
 	union.Restrictions = slices.CompactFunc(restrictions, func(left, right *protocol.Restriction) bool {
 		return left.CredentialId == right.CredentialId
@@ -51,17 +53,31 @@ func mergeIDs(first, second []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
-// restoreMarker is a bit in the revision of a credential's restriction. It means that only a restore has revoked the
-// credential. Replicas of earlier releases would drop a field of its own, and diverge.
-const restoreMarker = 1 << 63
+// level2RestoreMarker is a bit of Restriction.Revision, in place of IsRevokedByRestore.
+const level2RestoreMarker = 1 << 63
+
+func newRestoreRestriction(level feature.Level, credentialID, revision uint64) *protocol.Restriction {
+	if level < feature.Level3 {
+		return &protocol.Restriction{CredentialId: credentialID, Revision: level2RestoreMarker | revision}
+	}
+	return &protocol.Restriction{CredentialId: credentialID, Revision: revision, IsRevokedByRestore: true}
+}
+
+// getMarkedRevision is at least level2RestoreMarker if only a restore has revoked the credential, at any level.
+func getMarkedRevision(restriction *protocol.Restriction) uint64 {
+	if restriction.IsRevokedByRestore {
+		return level2RestoreMarker | restriction.Revision
+	}
+	return restriction.Revision
+}
 
 // OmitRestoreRevocations returns list, which may be nil, as if no restore had revoked a credential. It must precede
 // MergeRevocations, so that an administrator's revocation in any list prevails.
 func OmitRestoreRevocations(list *protocol.RevocationList) *protocol.RevocationList {
 	list = proto.CloneOf(list)
 	for _, restriction := range list.GetRestrictions() {
-		if id := restriction.CredentialId; restriction.Revision&restoreMarker != 0 {
-			restriction.Revision &^= restoreMarker
+		if id := restriction.CredentialId; getMarkedRevision(restriction) >= level2RestoreMarker {
+			restriction.Revision, restriction.IsRevokedByRestore = restriction.Revision&^level2RestoreMarker, false
 			list.CredentialIds = slices.DeleteFunc(list.CredentialIds, func(other uint64) bool { return other == id })
 			list.ValidCredentialIds = append(list.ValidCredentialIds, id)
 		}
@@ -92,7 +108,7 @@ func RestoreRevocations(tx *state.Tx, backupRevision uint64, saved *protocol.Rev
 		if !isRegistered[id] {
 			unregistered.CredentialIds = append(unregistered.CredentialIds, id)
 			unregistered.Restrictions = append(unregistered.Restrictions,
-				&protocol.Restriction{CredentialId: id, Revision: restoreMarker | restrictionRevisions[id]})
+				newRestoreRestriction(state.GetLevel(tx), id, restrictionRevisions[id]))
 		}
 	}
 	revocations.Put(tx, revocationsKey, MergeRevocations(saved, unregistered))

@@ -11,8 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
@@ -111,8 +109,7 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	if err := s.markDirectory(written); err != nil {
 		return err
 	}
-	logged := proto.CloneOf(written)
-	logged.Path = filepath.Dir(written.Path) + markedSeparator + filepath.Base(written.Path)
+	logged := newMarkedRecord(written, state.GetLevel(reader))
 	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, logged); err != nil {
 		return err
 	}

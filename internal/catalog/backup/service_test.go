@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -26,11 +27,16 @@ func TestBackupOfAnEarlierReleaseMayBeMovedBeforeTheUpgrade(t *testing.T) {
 	const name = "catalog-c-1-20260102T030405Z" + fileSuffix
 	writeTime := time.Date(2026, 1, 2, 3, 4, 5, 0, time.UTC)
 	service, directory := NewService(Options{Scheduler: sched.System}), t.TempDir()
-	checkDirectory := func(separator string, modifiedTime time.Time) error {
+	record := &protocol.BackupRecord{Path: filepath.Join(directory, name)}
+	checkDirectory := func(record *protocol.BackupRecord, modifiedTime time.Time) error {
 		require.NoError(t, os.Chtimes(directory, modifiedTime, modifiedTime))
-		return service.checkSharedDirectory(&protocol.BackupRecord{Path: directory + separator + name})
+		return service.checkSharedDirectory(record)
 	}
-	require.NoError(t, checkDirectory("/", writeTime))
-	require.ErrorIs(t, checkDirectory("/", writeTime.Add(-time.Hour)), os.ErrNotExist)
-	require.ErrorIs(t, checkDirectory(markedSeparator, writeTime), os.ErrNotExist)
+	require.NoError(t, checkDirectory(record, writeTime))
+	require.ErrorIs(t, checkDirectory(record, writeTime.Add(-time.Hour)), os.ErrNotExist)
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
+		marked := newMarkedRecord(record, level)
+		require.Equal(t, level == feature.Level3, marked.Path == record.Path)
+		require.ErrorIs(t, checkDirectory(marked, writeTime), os.ErrNotExist)
+	}
 }

@@ -8,14 +8,16 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
-	// markedSeparator precedes the file name in the logged path of a backup whose leader has marked the directory.
-	// Earlier releases mark none. They accept such a path, but would drop a new field, and diverge.
-	markedSeparator = "/./"
+	// level2MarkedSeparator precedes the file name in a logged path, in place of BackupRecord.IsMarked.
+	level2MarkedSeparator = "/./"
 	// maxClockSkew is tolerated between a leader and the file server.
 	maxClockSkew = time.Minute
 )
@@ -33,6 +35,15 @@ func (s *Service) markDirectory(written *protocol.BackupRecord) error {
 	})
 }
 
+// newMarkedRecord returns the log entry for written, after markDirectory.
+func newMarkedRecord(written *protocol.BackupRecord, level feature.Level) *protocol.BackupRecord {
+	logged := proto.CloneOf(written)
+	if logged.IsMarked = level >= feature.Level3; !logged.IsMarked {
+		logged.Path = filepath.Dir(written.Path) + level2MarkedSeparator + filepath.Base(written.Path)
+	}
+	return logged
+}
+
 // checkSharedDirectory refuses a directory that never held newest, which may be nil. A backup there would let garbage
 // collection free blocks of the newest one in the other replicas' directory.
 func (s *Service) checkSharedDirectory(newest *protocol.BackupRecord) error {
@@ -46,7 +57,8 @@ func (s *Service) checkSharedDirectory(newest *protocol.BackupRecord) error {
 	if err == nil {
 		return s.markDirectory(newest) // An earlier release has written the backup.
 	}
-	if !strings.Contains(newest.Path, markedSeparator) && hasDirectoryChangedSince(newest) {
+	isMarked := newest.IsMarked || strings.Contains(newest.Path, level2MarkedSeparator)
+	if !isMarked && hasDirectoryChangedSince(newest) {
 		return nil // An earlier release has written the backup, and it was moved away.
 	}
 	return fmt.Errorf("the leader's backup directory is not the one that received the last backup: %w", err)

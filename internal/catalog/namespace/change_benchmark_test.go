@@ -29,7 +29,7 @@ func BenchmarkReadLog(b *testing.B) {
 				if len(commands) == rangeChangeCount || index == *loggedChangeCount-1 {
 					replayCommands(alice.machine, commands)
 					if commands = nil; isIndexed {
-						require.NoError(b, alice.indexChanges(alice.ctx, minIndexedChangeCount))
+						require.NoError(b, alice.indexChanges(alice.ctx, defaultRangeBounds))
 					}
 				}
 			}

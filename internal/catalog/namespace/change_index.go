@@ -23,29 +23,32 @@ const (
 	indexBucketCount = 128
 
 	indexInterval = 2 * time.Second
-	// A range has at least minIndexedChangeCount changes, which a reader scans in well under a millisecond. It ends
-	// once it has maxIndexedPostingCount postings, which keeps its log entry near 500 KiB.
-	minIndexedChangeCount  = 256
-	maxIndexedPostingCount = 1 << 16
 
 	// maxSearchedIndexRowCount and maxSearchedPositionCount bound the search for one page.
 	maxSearchedIndexRowCount = 4096
 	maxSearchedPositionCount = 4096
 )
 
+// rangeBounds sizes the ranges of the index. A range ends once it has maxPostingCount postings, and otherwise needs
+// minChangeCount changes.
+type rangeBounds struct{ minChangeCount, maxPostingCount int }
+
+// defaultRangeBounds leaves a reader under a millisecond of scanning, and keeps a log entry near 500 KiB.
+var defaultRangeBounds = rangeBounds{minChangeCount: 256, maxPostingCount: 1 << 16}
+
 // runIndexer extends the index until ctx ends.
 func (s *Service) runIndexer(ctx context.Context) {
 	for sched.Sleep(ctx, s.options.Scheduler, indexInterval) == nil {
-		s.logFailure(ctx, "index the change log", s.indexChanges(ctx, minIndexedChangeCount))
+		s.logFailure(ctx, "index the change log", s.indexChanges(ctx, defaultRangeBounds))
 	}
 }
 
-// indexChanges proposes ranges until fewer than minChangeCount changes remain.
-func (s *Service) indexChanges(ctx context.Context, minChangeCount int) error {
+// indexChanges proposes ranges until one is not full.
+func (s *Service) indexChanges(ctx context.Context, bounds rangeBounds) error {
 	for {
 		var command *catalogpb.IndexChanges
 		var isFull bool
-		err := s.readLocal(func(reader state.Reader) { command, isFull = buildIndexRange(reader, minChangeCount) })
+		err := s.readLocal(func(reader state.Reader) { command, isFull = buildIndexRange(reader, bounds) })
 		if command == nil {
 			return err
 		}
@@ -55,8 +58,8 @@ func (s *Service) indexChanges(ctx context.Context, minChangeCount int) error {
 	}
 }
 
-// buildIndexRange returns nil if the range is not full and has fewer than minChangeCount changes.
-func buildIndexRange(reader state.Reader, minChangeCount int) (command *catalogpb.IndexChanges, isFull bool) {
+// buildIndexRange returns nil if the range would be too short.
+func buildIndexRange(reader state.Reader, bounds rangeBounds) (command *catalogpb.IndexChanges, isFull bool) {
 	command = &catalogpb.IndexChanges{IndexedPosition: indexedChangePosition.Get(reader)}
 	after := max(command.IndexedPosition, changeLogStart.Get(reader, nil).GetPosition())
 	rootKey := protocol.ListFeedKeys("/")[0]
@@ -74,11 +77,11 @@ func buildIndexRange(reader state.Reader, minChangeCount int) (command *catalogp
 			}
 		}
 		command.EndPosition, changeCount = position, changeCount+len(record.Changes)
-		if isFull = postingCount >= maxIndexedPostingCount; isFull {
+		if isFull = postingCount >= bounds.maxPostingCount; isFull {
 			break
 		}
 	}
-	if !isFull && changeCount < minChangeCount {
+	if !isFull && changeCount < bounds.minChangeCount {
 		return nil, false
 	}
 	command.Rows = encodeIndexRows(after, positionsByKey)

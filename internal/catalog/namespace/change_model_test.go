@@ -34,7 +34,7 @@ func TestChangeLogAndPastRowsMatchCopies(t *testing.T) {
 			"commit four operations":   func(t *rapid.T) { m.commitOperations(t, 4) },
 			"clone directory":          m.cloneDirectory,
 			"merge patch":              m.mergePatch,
-			"extend index":             func(t *rapid.T) { require.NoError(t, m.client.indexChanges(m.client.ctx, 1)) },
+			"extend index":             m.extendIndex,
 			"advance epoch":            func(*rapid.T) { m.client.advanceEpochs(1, m.client) },
 			"":                         m.checkHistory,
 		})
@@ -133,6 +133,11 @@ func (m *historyMachine) cloneDirectory(t *rapid.T) {
 	if result.Refusal == nil {
 		m.saveCopy()
 	}
+}
+
+func (m *historyMachine) extendIndex(t *rapid.T) {
+	bounds := rangeBounds{minChangeCount: 1, maxPostingCount: rapid.IntRange(1, 20).Draw(t, "posting count")}
+	require.NoError(t, m.client.indexChanges(m.client.ctx, bounds))
 }
 
 func (m *historyMachine) mergePatch(t *rapid.T) {

@@ -57,6 +57,9 @@ func (w *entryWriter) storeRecord() {
 	}
 	record, clockTime := &w.record, w.caller.GetTime()
 	record.Epoch, record.User, record.Time = GetEpoch(w.tx), w.caller.GetUser(), int64(lastChangeTime.Get(w.tx))
+	if record.Time == 0 && firstChangeRevision.Get(w.tx) == 0 {
+		firstChangeRevision.Set(w.tx, w.tx.Revision())
+	}
 	if clockTime > record.Time {
 		record.Time = clockTime
 		lastChangeTime.Set(w.tx, uint64(clockTime))

@@ -114,13 +114,13 @@ func TestLogNeedsAGrantForThePathThenAndNow(t *testing.T) {
 
 func TestLargeCommitsSpanRecordsPagesAndIndexRanges(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
-	const fileCount = maxIndexedPostingCount / 2
+	const fileCount = pageEntryCount + 100
 	deepPath := "/deep" + strings.Repeat("/d", 20)
 	paths := alice.createFiles("/frames", fileCount)
 	alice.requireCommit(newCreate(deepPath+"/f", 1))
-	alice.createFiles("/other", fileCount+minIndexedChangeCount)
+	alice.createFiles("/other", 200)
 	alice.requireCommit(newRename("/deep", "/moved"))
-	require.NoError(t, alice.indexChanges(alice.ctx, minIndexedChangeCount))
+	require.NoError(t, alice.indexChanges(alice.ctx, rangeBounds{minChangeCount: 1, maxPostingCount: 1000}))
 	require.Greater(t, countRows(alice.fixture, changeIndex), indexBucketCount)
 	alice.requireCommit(newCreate("/frames/last", 1))
 
@@ -141,7 +141,7 @@ func TestIndexedLogOfOneShotReadsNoOtherRecord(t *testing.T) {
 	for index := range 2000 {
 		alice.requireCommit(newCreate(fmt.Sprintf("/show/shot-%d/%d", index%200, index), 1))
 	}
-	require.NoError(t, alice.indexChanges(alice.ctx, minIndexedChangeCount))
+	require.NoError(t, alice.indexChanges(alice.ctx, defaultRangeBounds))
 	alice.readLocal(func(reader state.Reader) {
 		filter, err := newChangeFilter(newInodePaths(reader), loadCallerPermissions(reader, alice.newCaller(alice.ctx)),
 			"/show/shot-7")

@@ -14,12 +14,11 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 	request := command.Request
 	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
 		func() *protocol.CommitResult {
-			priorVersion := readVersionBeforeRenames(tx, request.Operations)
 			result := executeCommit(tx, command.Caller, request, nil)
 			for index, file := range result.Files {
 				action, sourcePath := describeOperation(request.Operations[index])
 				auditChange(tx, command.Caller, action, sourcePath, file)
-				recordRename(tx, request.Operations[index], file, priorVersion)
+				recordRename(tx, request.Operations[index], file)
 			}
 			return result
 		})

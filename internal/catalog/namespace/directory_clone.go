@@ -83,7 +83,7 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	}
 	editor := newEditor(tx, command.Caller)
 	editor.quotas.addPath(tx, request.Path, true)
-	if err := editor.createParents(target); err != nil {
+	if err := editor.createParents(target, nil); err != nil {
 		return nil, err
 	}
 	directory := editor.newInode(command.Source)

@@ -71,9 +71,8 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 	return file
 }
 
-func (e *editor) newDirectory() *protocol.FileInfo {
-	return e.newInode(&protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]})
-}
+// defaultDirectory is a template for newInode.
+var defaultDirectory = &protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]}
 
 // addVersion supersedes file's version, which was last current at path, with a new one that has root.
 func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root) {
@@ -86,10 +85,12 @@ func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol
 }
 
 // createParents prepares for a new entry at target: it creates missing ancestors and touches the last existing one.
-func (e *editor) createParents(target *resolvedPath) error {
-	e.touchParent(&resolvedPath{names: target.names[:len(target.ancestors)], ancestors: target.ancestors})
-	missingCount := len(target.names) - len(target.ancestors)
-	for index := len(target.ancestors) - 1; index < len(target.names)-1; index++ {
+// templates, unless it is nil, has the attributes for each name of target, or nil for the defaults.
+func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileInfo) error {
+	existingCount := len(target.ancestors)
+	e.touchParent(&resolvedPath{names: target.names[:existingCount], ancestors: target.ancestors})
+	var createdSizes []uint64
+	for index := existingCount - 1; index < len(target.names)-1; index++ {
 		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
 		if entries.Has(e.tx, newEntryKey(location.Parent, location.Name)) {
 			return errcode.NotDirectory.Errorf("cannot create %q: %q is not a directory",
@@ -98,15 +99,23 @@ func (e *editor) createParents(target *resolvedPath) error {
 		if err := e.countImplicitEntry(); err != nil {
 			return err
 		}
-		directory := e.newDirectory()
+		template := defaultDirectory
+		if templates != nil && templates[index] != nil {
+			template = templates[index]
+		}
+		directory := e.newInode(template)
+		e.budget.chargeAttributes(directory)
+		createdSizes = append(createdSizes, measureMetadata(directory))
 		e.linkEntry(location, directory)
 		e.appendChange(newChange(protocol.Change_ADDED, limits.JoinPath(target.names[:index+1]), location.Parent, directory))
 		target.ancestors = append(target.ancestors, directory.Inode)
 	}
-	for index := range target.ancestors {
-		createdCount := min(missingCount, len(target.ancestors)-1-index)
-		added := usage{metadataBytes: uint64(createdCount) * entryOverhead}
+	var added usage
+	for index := range slices.Backward(target.ancestors) {
 		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, added)
+		if index >= existingCount {
+			added.metadataBytes += createdSizes[index-existingCount]
+		}
 	}
 	return nil
 }
@@ -124,7 +133,7 @@ func (e *editor) replaceEntry(target *resolvedPath, file *protocol.FileInfo) err
 			return err
 		}
 	}
-	if err := e.createParents(target); err != nil {
+	if err := e.createParents(target, nil); err != nil {
 		return err
 	}
 	target.file = file

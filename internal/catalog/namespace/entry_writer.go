@@ -112,6 +112,15 @@ func (w *entryWriter) keepPastLocation(inode uint64, row *catalogpb.Location) {
 	}
 }
 
+// markRenamed follows a rename whose result is file.
+func (w *entryWriter) markRenamed(file *protocol.FileInfo) {
+	if w.keepsHistory() && file.Type == fileType {
+		location := locations.Get(w.tx, state.NewKey(file.Inode))
+		location.RenamedRevision = w.tx.Revision()
+		locations.Put(w.tx, state.NewKey(file.Inode), location)
+	}
+}
+
 // trashEntry moves the entry at location to the trash. successor is the inode that it is renamed over, or 0.
 func (w *entryWriter) trashEntry(location *catalogpb.Location, row *catalogpb.TrashEntry, successor uint64) {
 	deletion, locationKey := lastID.Increment(w.tx), state.NewKey(row.File.Inode)

@@ -5,10 +5,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -150,4 +153,45 @@ func TestListingsSpanPages(t *testing.T) {
 	alice.requireCommit(operations...)
 	slices.Reverse(expected)
 	require.Equal(t, expected, alice.listHistorySizes("/a"))
+}
+
+func TestRestoreOfOneFileRecreatesItsParentsWithTheirAttributes(t *testing.T) {
+	for level, expectedMode := range map[feature.Level]uint32{feature.Level2: 0o755, feature.Level3: 0o2770} {
+		alice := newFixtureAtLevel(t, level).newClient("alice")
+		alice.requireCommit(newCreate("/show/shot/cache/scene", 1), newCreate("/show/shot/notes", 1),
+			newSetAttributes("/show/shot", &protocol.AttributeChanges{Mode: new(uint32(0o2770))}),
+			newSetAttribute("/show/shot/cache", 100))
+		getRootUsage := func(reader state.Reader) usage { return getUsage(reader, resolveNames(reader, nil).file) }
+		initialUsage := query(alice.fixture, getRootUsage)
+		alice.requireCommit(newRemove("/show", true))
+		alice.requireCommit(newRestore("/show/shot/cache/scene", 0))
+		alice.requireCommit(newRestore("/show", 0))
+
+		require.Equal(t, expectedMode, alice.lookupFile("/show/shot", 0).Mode)
+		require.Equal(t, level == feature.Level3, len(alice.lookupFile("/show/shot/cache", 0).ExtendedAttributes) == 1)
+		require.Equal(t, level == feature.Level3, query(alice.fixture, getRootUsage) == initialUsage)
+		alice.requireExactUserUsage()
+	}
+}
+
+func TestLastRenameOutlastsTheMemoryOfAReplica(t *testing.T) {
+	options := state.Options{FS: vfs.NewCrashableMem(), Directory: "state", CacheSize: 16 << 20}
+	alice := openFixture(t, feature.Level3, options).newClient("alice")
+	alice.requireCommit(newCreate("/scene", 1), newCreate("/next", 2), newCreate("/unmoved", 3))
+	startRevision := query(alice.fixture, state.Reader.Revision)
+	alice.requireCommit(withForce(newRename("/next", "/scene")))
+	alice.requireCommit(newSetAttribute("/scene", 1), newSetAttribute("/unmoved", 1))
+	require.NoError(t, alice.machine.Sync())
+	options.FS = options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{})
+	restarted, err := state.Open(options)
+	require.NoError(t, err)
+	defer restarted.Close()
+	alice.options.Database = state.NewDatabase(restarted, state.NewLocalLog(restarted))
+
+	for path, expectedRevision := range map[string]uint64{"/scene": startRevision + 1, "/unmoved": 0} {
+		response, err := alice.Lookup(alice.ctx, &protocol.LookupRequest{Path: path, IncludesLastRename: true})
+		require.NoError(t, err)
+		require.Equal(t, expectedRevision, response.LastRename.Revision)
+		require.Less(t, response.LastRename.CompleteAfter, startRevision)
+	}
 }

@@ -84,6 +84,7 @@ func (e *editor) logOperation(
 }
 
 func (e *editor) logRename(source, target *resolvedPath) {
+	e.markRenamed(target.file)
 	change := target.newChange(protocol.Change_RENAMED)
 	change.OldPath, change.OldParent = source.String(), source.getParentInode()
 	change.IsRecursive = change.Type == directoryType
@@ -133,7 +134,7 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		if err := target.checkPrecondition(precondition); err != nil || target.file.GetType() == directoryType {
 			return err
 		}
-		return e.replaceEntry(target, e.newDirectory())
+		return e.replaceEntry(target, e.newInode(defaultDirectory))
 	case *protocol.Operation_MakeSymlink:
 		if err := target.checkPrecondition(precondition); err != nil {
 			return err

@@ -1,38 +1,28 @@
 package namespace
 
 import (
-	"slices"
-
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// readVersionBeforeRenames returns the latest version, or 0 if operations has no rename.
-func readVersionBeforeRenames(reader state.Reader, operations []*protocol.Operation) uint64 {
-	if !slices.ContainsFunc(operations, func(o *protocol.Operation) bool { return o.GetRename() != nil }) {
-		return 0
-	}
-	return GetLastID(reader)
-}
-
-// recordRename follows a committed operation that has written file. An entry does not tell a rename from a change of
-// attributes or, below feature level 2, from a write or from no change at all. priorVersion precedes the commit.
-func recordRename(tx *state.Tx, operation *protocol.Operation, file *protocol.FileInfo, priorVersion uint64) {
-	switch rename := operation.GetRename(); {
-	case rename == nil || file.Type != fileType:
-	case file.Version <= priorVersion || rename.SourceVersion == file.Version:
-		// The file has kept its version, so it has replaced none.
+// recordRename follows a committed operation that has written file. Below feature level 3, no row tells a rename from a
+// change of attributes.
+func recordRename(tx *state.Tx, operation *protocol.Operation, file *protocol.FileInfo) {
+	if operation.GetRename() != nil && file.Type == fileType && state.GetLevel(tx) < feature.Level3 {
 		tx.RecordEvent(file.Inode, 0)
-	default:
-		tx.RecordEvent(file.Inode, file.Version)
 	}
 }
 
-func (s *Service) findLastRename(inode uint64) *protocol.RenameRecord {
+func (s *Service) findLastRename(reader state.Reader, inode uint64) *protocol.RenameRecord {
 	event, completeAfter := s.options.Database.FindEvent(inode)
-	return &protocol.RenameRecord{Revision: event.Revision, Version: event.Value, CompleteAfter: completeAfter}
+	if first := firstChangeRevision.Get(reader); first != 0 {
+		completeAfter = min(completeAfter, first-1)
+	}
+	storedRevision := locations.Get(reader, state.NewKey(inode)).GetRenamedRevision()
+	return &protocol.RenameRecord{Revision: max(event.Revision, storedRevision), CompleteAfter: completeAfter}
 }
 
 // findMovedFile returns the inode path of the file with the identity of earlier, or "". A rename over another file adds

@@ -46,7 +46,7 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 
 // undeleteEntry moves a deleted entry back to target. A file gets a new version with the content of source.
 func (e *editor) undeleteEntry(target *resolvedPath, entry *storedEntry, source *protocol.FileInfo) error {
-	if err := e.createParents(target); err != nil {
+	if err := e.createParents(target, e.listDeletedParents(target, entry)); err != nil {
 		return err
 	}
 	entry.moveTo(&e.entryWriter, target.getLocation())
@@ -59,6 +59,22 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry *storedEntry, source 
 		e.setIdentity(target.file, target.file.Version)
 	}
 	return nil
+}
+
+// listDeletedParents returns, for each name of target, the directory that was there above entry, if the caller may see
+// it. It returns nil below feature level 3.
+func (e *editor) listDeletedParents(target *resolvedPath, entry *storedEntry) []*protocol.FileInfo {
+	if e.level < feature.Level3 {
+		return nil
+	}
+	parents := make([]*protocol.FileInfo, len(target.names))
+	for index := len(parents) - 2; index >= len(target.ancestors)-1; index-- {
+		entry = entry.parent
+		if _, path := entry.findDeletion(); path == "" || e.permissions.IsVisible(path) {
+			parents[index] = entry.file
+		}
+	}
+	return parents
 }
 
 // mergeDirectories moves the entries of a deleted directory into the one that now has its path, as happens after one

@@ -159,12 +159,15 @@ func scanRecords(reader state.Reader, after, end uint64) iter.Seq2[uint64, []*pr
 	}
 }
 
-// scanRecordsAt is scanRecords for the records at positions, which exist.
+// scanRecordsAt is scanRecords for the records at positions.
 func scanRecordsAt(reader state.Reader, positions []uint64) iter.Seq2[uint64, []*protocol.Change] {
 	return func(yield func(uint64, []*protocol.Change) bool) {
 		for _, position := range positions {
-			if !yield(position, completeChanges(position, changeRecords.Get(reader, state.NewKey(position)))) {
-				return
+			// After one Get, the replica would keep every new record in its row cache.
+			for _, changes := range scanRecords(reader, position-1, position) {
+				if !yield(position, changes) {
+					return
+				}
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 		file.StartRevision = 0
 		response := &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}
 		if request.IncludesLastRename {
-			response.LastRename = s.findLastRename(file.Inode)
+			response.LastRename = s.findLastRename(reader, file.Inode)
 		}
 		return response, nil
 	})

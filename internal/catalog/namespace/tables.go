@@ -70,4 +70,6 @@ var (
 
 	lastChangeTime        = state.NewCounter(204)
 	indexedChangePosition = state.NewCounter(206)
+	// firstChangeRevision is that of the first record ever, or 0. No past row tells of an earlier change.
+	firstChangeRevision = state.NewCounter(208)
 )

@@ -611,11 +611,13 @@ func (x *IdentityList) GetRemovedProxies() []string {
 
 // Restriction records the last time that a user lost access to a path. A restore of an older backup removes the user's grants.
 type Restriction struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CredentialId  uint64                 `protobuf:"fixed64,1,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CredentialId uint64                 `protobuf:"fixed64,1,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	Revision     uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Only a restore has revoked the credential. Feature level 2 sets the highest bit of revision instead.
+	IsRevokedByRestore bool `protobuf:"varint,3,opt,name=is_revoked_by_restore,json=isRevokedByRestore,proto3" json:"is_revoked_by_restore,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Restriction) Reset() {
@@ -660,6 +662,13 @@ func (x *Restriction) GetRevision() uint64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Restriction) GetIsRevokedByRestore() bool {
+	if x != nil {
+		return x.IsRevokedByRestore
+	}
+	return false
 }
 
 // Quota bounds the logical bytes of the current versions at and below a path.
@@ -1081,10 +1090,11 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x0fremoved_proxies\x18\a \x03(\tR\x0eremovedProxies\x1aD\n" +
 	"\x16KeptBytesByWriterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x81\x01\n" +
 	"\vRestriction\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\x06R\fcredentialId\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x04R\brevision\"\xc9\x01\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x121\n" +
+	"\x15is_revoked_by_restore\x18\x03 \x01(\bR\x12isRevokedByRestore\"\xc9\x01\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x04H\x00R\n" +

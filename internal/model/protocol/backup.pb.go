@@ -193,10 +193,12 @@ func (x *LoggedCommands) GetCommands() [][]byte {
 
 // BackupRecord describes a scheduled backup that is durable.
 type BackupRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Path     string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The leader has marked the directory with this backup's name. Feature level 2 has "/./" in path instead.
+	IsMarked      bool `protobuf:"varint,4,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -250,6 +252,13 @@ func (x *BackupRecord) GetEpoch() uint64 {
 		return x.Epoch
 	}
 	return 0
+}
+
+func (x *BackupRecord) GetIsMarked() bool {
+	if x != nil {
+		return x.IsMarked
+	}
+	return false
 }
 
 type BackupStatus struct {
@@ -529,11 +538,12 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
 	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\",\n" +
 	"\x0eLoggedCommands\x12\x1a\n" +
-	"\bcommands\x18\x01 \x03(\fR\bcommands\"T\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\"q\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbb\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
+	"\tis_marked\x18\x04 \x01(\bR\bisMarked\"\xbb\x01\n" +
 	"\fBackupStatus\x124\n" +
 	"\bschedule\x18\x01 \x01(\v2\x18.cowstore.BackupScheduleR\bschedule\x12.\n" +
 	"\x06newest\x18\x02 \x01(\v2\x16.cowstore.BackupRecordR\x06newest\x12\x10\n" +

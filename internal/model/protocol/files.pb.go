@@ -546,12 +546,11 @@ func (x *LookupResponse) GetLastRename() *RenameRecord {
 	return nil
 }
 
-// RenameRecord is what one replica has in memory about the last rename to a file's name.
+// RenameRecord describes the last rename to a file's name. Below feature level 3, a replica has it only in memory.
 type RenameRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The rename's log index, and the file's version after it. Both are 0 if the replica knows of none.
+	// The rename's log index, or 0 if the replica knows of none.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// A log index that no unknown rename exceeds.
 	CompleteAfter uint64 `protobuf:"varint,3,opt,name=complete_after,json=completeAfter,proto3" json:"complete_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -591,13 +590,6 @@ func (*RenameRecord) Descriptor() ([]byte, []int) {
 func (x *RenameRecord) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
-	}
-	return 0
-}
-
-func (x *RenameRecord) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
 	}
 	return 0
 }
@@ -865,11 +857,10 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x127\n" +
 	"\vlast_rename\x18\v \x01(\v2\x16.cowstore.RenameRecordR\n" +
-	"lastRename\"k\n" +
+	"lastRename\"W\n" +
 	"\fRenameRecord\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
-	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfter\"\xb8\x01\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
+	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfterJ\x04\b\x02\x10\x03\"\xb8\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +

@@ -151,8 +151,10 @@ type Location struct {
 	// and the end when it moves or deletes it.
 	StartRevision uint64 `protobuf:"varint,4,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last rename of a file to this location, or over the file there, at feature level 3.
+	RenamedRevision uint64 `protobuf:"varint,6,opt,name=renamed_revision,json=renamedRevision,proto3" json:"renamed_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -216,6 +218,13 @@ func (x *Location) GetStartRevision() uint64 {
 func (x *Location) GetEndRevision() uint64 {
 	if x != nil {
 		return x.EndRevision
+	}
+	return 0
+}
+
+func (x *Location) GetRenamedRevision() uint64 {
+	if x != nil {
+		return x.RenamedRevision
 	}
 	return 0
 }
@@ -1054,13 +1063,14 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"/internal/catalog/namespace/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\"K\n" +
 	"\vEntryHeader\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\x9e\x01\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xc9\x01\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\x12%\n" +
 	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
-	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\"\xc5\x01\n" +
+	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12)\n" +
+	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\"\xc5\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
