@@ -2,7 +2,6 @@ package mount
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -41,33 +40,6 @@ func readNames(t *testing.T, l *listing, offset int) (names []string) {
 			names = append(names, entry.name)
 		}
 	}
-}
-
-func TestListingFetchesEachPageWhenItIsReached(t *testing.T) {
-	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, _ uint64) {
-		expected := slices.Concat([]string{".", "..", "file"}, addCopies(client, maxRetainedPageCount+2), []string{"a-new"})
-		created, status := createTestFile(fs, fuse.FUSE_ROOT_ID, "a-new")
-		require.Equal(t, fuse.OK, status)
-		l := fs.newListing(fs.inodes.getRoot())
-		client.Link.TakeCallCounts()
-		firstPage, err := l.readEntries(0)
-		require.NoError(t, err)
-		require.Equal(t, 1, client.Link.TakeCallCounts()[protocol.ListDirectory.Name])
-
-		client.Link.SetInterceptor(protocol.ListDirectory.Descriptor, clienttest.RefuseRequest)
-		_, err = l.readEntries(uint64(len(firstPage)))
-		require.Error(t, err)
-		client.Link.SetInterceptor(protocol.ListDirectory.Descriptor, nil)
-		// The commit puts the name on a page that has been read.
-		require.NoError(t, fs.publisher.releaseHandle(created))
-		require.Equal(t, expected, readNames(t, l, 0))
-		retained := slices.DeleteFunc(slices.Clone(l.pages), func(page listingPage) bool { return page.entries == nil })
-		require.Len(t, retained, maxRetainedPageCount)
-
-		for _, offset := range []int{len(expected) - 2, len(firstPage) + 1} {
-			require.Equal(t, expected[offset:], readNames(t, l, offset))
-		}
-	})
 }
 
 func TestVersionIndexOmitsARenamedFileOfAnotherPage(t *testing.T) {

@@ -75,3 +75,12 @@ func TestLockRequestsWaitDuringAnOutage(t *testing.T) {
 		require.Equal(t, []fuse.Status{fuse.OK, fuse.OK}, []fuse.Status{<-statuses, <-statuses})
 	})
 }
+
+func newRequestHeader(nodeID uint64) fuse.InHeader {
+	return fuse.InHeader{NodeId: nodeID, Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
+}
+
+func createTestFile(fs *fileSystem, parentID uint64, name string) (*fileHandle, fuse.Status) {
+	handle, err := fs.createFile(&fuse.CreateIn{InHeader: newRequestHeader(parentID), Flags: syscall.O_WRONLY}, name)
+	return handle, fs.convertError(err)
+}

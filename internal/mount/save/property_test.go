@@ -1,6 +1,7 @@
 package save
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -64,6 +65,7 @@ func (s *schedule) pickResult(kind ActionKind) error {
 	}
 	err := pickElement(s.random, fallibleResults[kind])
 	s.trace = append(s.trace, fmt.Sprint("    fails: ", err))
+	s.hasFailedSave = s.hasFailedSave || kind == ApplyChange && !errors.Is(err, syscall.EFBIG)
 	return err
 }
 
@@ -84,6 +86,7 @@ func (s *schedule) checkAction(action Action) {
 
 func (s *schedule) checkPublication() {
 	isExplicit := s.event == "fsync" || s.event == "unlock" || s.event == "rename"
+	s.require(!s.hasFailedSave, "a save is published after its failure")
 	for _, c := range s.draftChanges {
 		s.require(isExplicit || c.isAppend || c.handle == nil || len(c.handle.holders) == 0,
 			"the edit of an open handle is published")
@@ -102,6 +105,10 @@ func (s *schedule) checkResult(h *openFile, err error) {
 func (s *schedule) closeAndCheck(h *openFile, processID int, keepsDescriptor bool) error {
 	s.beginEvent("close", h.name, processID, keepsDescriptor)
 	isLast, err := s.closeFile(h, processID, keepsDescriptor)
+	isEdit := func(c *change) bool { return !c.isAppend }
+	if isLast && IsTransient(err) && s.file.HasEdits() && slices.ContainsFunc(s.draftChanges, isEdit) {
+		s.hasFailedSave = true
+	}
 	if isLast || err != nil {
 		s.checkResult(h, err)
 	}

@@ -74,6 +74,8 @@ type simulator struct {
 
 	content  Content
 	hasDraft bool
+	// hasFailedSave means that a program has been told that the draft is incomplete, or that its save has failed.
+	hasFailedSave bool
 	// draftChanges are uncommitted. The others have gone to the current diversion.
 	draftChanges, divertedAppends, divertedTruncations []*change
 
@@ -184,7 +186,7 @@ func (s *simulator) commitDraft() {
 
 func (s *simulator) resetContent(version cowstore.Version, size int64) {
 	s.content = Content{Version: version, BaseVersion: version, Size: size, BaseSize: size}
-	s.hasDraft, s.draftChanges = false, nil
+	s.hasDraft, s.hasFailedSave, s.draftChanges = false, false, nil
 }
 
 // startProcess forks parentID, whose descriptors the child inherits. parentID may be 0.
