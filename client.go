@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/diskcache"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -32,8 +33,10 @@ type Client struct {
 	catalog *catalogclient.Client
 	blocks  *blockio.Client
 	content *content.Client
-	session *session.Session
-	limiter *admission.Limiter
+	// diskCache is nil without WithDiskCache.
+	diskCache *diskcache.Cache
+	session   *session.Session
+	limiter   *admission.Limiter
 	// outage is nil if WithTimeout was given.
 	outage *outage.Waiter
 }
@@ -55,6 +58,9 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		queueTimeout = sched.NoTimeout
 	}
 	c := &Client{options: parsed}
+	if err := c.openDiskCache(config.ClusterID); err != nil {
+		return nil, err
+	}
 	caller, host := parsed.caller, "simulated"
 	if caller == nil {
 		host, _ = os.Hostname() // It is only displayed.
@@ -73,7 +79,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	}
 	c.blocks = blockio.New(blockio.Options{
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
-		Outage: c.outage, Limiter: c.limiter, UsesProxies: true,
+		Outage: c.outage, Limiter: c.limiter, UsesProxies: true, DiskCache: c.diskCache,
 	})
 	c.content = content.NewClient(parsed.scheduler, c.blocks)
 	c.content.IsResumable = parsed.isResumable

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/diskcache"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -63,6 +64,7 @@ type Option func(*clientOptions)
 type clientOptions struct {
 	timeout   time.Duration
 	cacheSize int64
+	diskCache diskcache.Options
 	logger    *slog.Logger
 	scheduler sched.Scheduler
 	caller    rpc.Caller

@@ -22,6 +22,7 @@ const mountMemoryBudget = 400 << 20
 
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
+	var diskCache diskCacheFlags
 	cacheSize := int64(64 << 20)
 	command := &cobra.Command{
 		Use:   "mount DIRECTORY",
@@ -29,7 +30,10 @@ func newMountCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
-			traffic, err := app.serveMount(command.Context(), options, cacheSize)
+			if err := diskCache.validateForMount(command, options.Directory); err != nil {
+				return err
+			}
+			traffic, err := app.serveMount(command.Context(), options, cowstore.WithCacheSize(cacheSize), diskCache.getOption())
 			if err != nil {
 				return err
 			}
@@ -44,12 +48,14 @@ func newMountCommand(app *application) *cobra.Command {
 		"`SIZE` of the block cache, in addition to the kernel's page cache")
 	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
 		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
+	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse every change with EROFS")
+	diskCache.register(command)
 	return command
 }
 
 // serveMount returns the mount's traffic once it has ended and its log is written.
 func (a *application) serveMount(
-	ctx context.Context, options mount.Options, cacheSize int64,
+	ctx context.Context, options mount.Options, clientOptions ...cowstore.Option,
 ) (traffic cowstore.Statistics, err error) {
 	// Under nohup, the mount outlives its terminal.
 	if !signal.Ignored(syscall.SIGHUP) {
@@ -63,7 +69,7 @@ func (a *application) serveMount(
 	defer stopLogging()
 	go node.LimitMemory(ctx, mountMemoryBudget)
 	client, err := a.dialClient(ctx,
-		cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(logger), cowstore.WithResumableWrites())
+		append(clientOptions, cowstore.WithLogger(logger), cowstore.WithResumableWrites())...)
 	if err != nil {
 		return traffic, err
 	}

@@ -83,6 +83,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newUsageCommand(app),
 		newResolveCommand(app),
 		newMountCommand(app),
+		newWarmCommand(app),
 	)
 	addCommandSection(root, "Cluster commands:",
 		newDemoCommand(app),

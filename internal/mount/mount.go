@@ -19,6 +19,8 @@ import (
 // maxRequestSize is the kernel's default limit on one READ or WRITE.
 const maxRequestSize = 1 << 20
 
+const readOnlyFlag = "ro"
+
 // Options configures Serve.
 type Options struct {
 	// Directory is the local mount point, and Root the directory of the store that appears there.
@@ -29,6 +31,8 @@ type Options struct {
 	ClusterID string
 	// FileTimeout bounds each call on an open file, and Timeout any other call and the shutdown.
 	Timeout, FileTimeout time.Duration
+	// IsReadOnly makes the kernel refuse every change. Such a mount leaves the spools of earlier ones alone.
+	IsReadOnly bool
 	// Logger must not block, because handlers log with locks held.
 	Logger *slog.Logger
 }
@@ -45,6 +49,9 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	}
 	if options.Directory, err = resolveLocalPath(options.Directory); err != nil {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
+	}
+	if options.IsReadOnly {
+		options.RecoveryDirectory = ""
 	}
 	if options.RecoveryDirectory, err = resolveRecoveryDirectory(options); err != nil {
 		return fmt.Errorf("--recovery-directory must be a writable directory on a local disk: %s", err.Error())
@@ -86,7 +93,7 @@ func openLease(ctx context.Context, client *cowstore.Client) error {
 func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	filtered := &parentFilter{RawFileSystem: permissionFilter{fs}, relocator: fs.relocator}
 	handlers := newSupervisor(filtered, fs.volume, options)
-	server, err := attachMount(handlers, options.Directory, options.Logger)
+	server, err := attachMount(handlers, newMountOptions(options), options.Directory, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -113,15 +120,19 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	return unmounted, nil
 }
 
-func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
+func newMountOptions(options Options) *fuse.MountOptions {
+	flags := []string{"noatime"}
+	if options.IsReadOnly {
+		flags = append(flags, readOnlyFlag)
+	}
 	return &fuse.MountOptions{
 		FsName:        "cowstore",
 		Name:          "cowstore",
-		Options:       []string{"noatime"},
+		Options:       flags,
 		EnableLocks:   true,
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,
-		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		Logger:        slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
 		// A handler that has panicked may have left a draft half changed. The next mount recovers the spools.
 		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// Replies come from memory, so a pipe would only add a copy.

@@ -28,8 +28,9 @@ func resolveLocalPath(path string) (string, error) {
 }
 
 // attachMount mounts handlers on directory. Calls wait until the result serves them.
-func attachMount(handlers fuse.RawFileSystem, directory string, logger *slog.Logger) (*fuse.Server, error) {
-	options := newMountOptions(logger)
+func attachMount(
+	handlers fuse.RawFileSystem, options *fuse.MountOptions, directory string, logger *slog.Logger,
+) (*fuse.Server, error) {
 	if isDisconnected(directory) {
 		device, err := replaceDisconnectedMount(directory, options)
 		if err == nil {

@@ -89,10 +89,16 @@ func mountBeneath(directory string, device int, options *fuse.MountOptions) erro
 			return fmt.Errorf("fsconfig %s=%v: %w", key, value, err)
 		}
 	}
+	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
+	if slices.Contains(options.Options, readOnlyFlag) {
+		attributes |= unix.MOUNT_ATTR_RDONLY
+		if err := unix.FsconfigSetFlag(configuration, readOnlyFlag); err != nil {
+			return os.NewSyscallError("fsconfig", err)
+		}
+	}
 	if err := unix.FsconfigCreate(configuration); err != nil {
 		return os.NewSyscallError("fsconfig", err)
 	}
-	const attributes = unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
 	detached, err := unix.Fsmount(configuration, unix.FSMOUNT_CLOEXEC, attributes)
 	if err != nil {
 		return os.NewSyscallError("fsmount", err)

@@ -1,0 +1,176 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+)
+
+const (
+	defaultDiskCacheSize = 20 << 30
+	// maxWarmedFileCount files are read at once.
+	maxWarmedFileCount = 16
+)
+
+type diskCacheFlags struct {
+	directory string
+	size      int64
+}
+
+func (f *diskCacheFlags) register(command *cobra.Command) {
+	f.size = defaultDiskCacheSize
+	command.Flags().StringVar(&f.directory, "disk-cache", "",
+		"local `DIRECTORY` that keeps downloaded blocks for all mounts of this user")
+	command.Flags().Var((*sizeFlag)(&f.size), "disk-cache-size", "`SIZE` from which the disk cache evicts blocks")
+}
+
+func (f *diskCacheFlags) getOption() cowstore.Option {
+	return cowstore.WithDiskCache(f.directory, f.size)
+}
+
+func (f *diskCacheFlags) validateForMount(command *cobra.Command, mountPoint string) error {
+	if f.directory == "" && command.Flags().Changed("disk-cache-size") {
+		return newUsageError("--disk-cache-size requires --disk-cache")
+	}
+	if f.directory != "" && limits.ContainsPath(resolveExistingPrefix(mountPoint), resolveExistingPrefix(f.directory)) {
+		return newUsageError("--disk-cache %q is under the mount point", f.directory)
+	}
+	return nil
+}
+
+// resolveExistingPrefix returns the absolute form of a local path, without symbolic links in the part that exists.
+func resolveExistingPrefix(path string) string {
+	path, _ = filepath.Abs(path)
+	if resolved, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
+		return resolved
+	}
+	return filepath.Join(resolveExistingPrefix(filepath.Dir(path)), filepath.Base(path))
+}
+
+func newWarmCommand(app *application) *cobra.Command {
+	var diskCache diskCacheFlags
+	command := &cobra.Command{
+		Use:   "warm PATH... --disk-cache DIRECTORY",
+		Short: "Download files and directory trees into a mount's disk cache",
+		Long: `Download files and directory trees into a mount's disk cache.
+Blocks that the cache has are only verified. Symbolic links within a tree are not followed.`,
+		Example: "  cowstore warm /show/textures --disk-cache /var/tmp/cowstore-cache",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			if diskCache.directory == "" {
+				return newUsageError("--disk-cache must name the directory that the mount uses")
+			}
+			return app.warmCache(command.Context(), diskCache, paths)
+		},
+	}
+	diskCache.register(command)
+	return command
+}
+
+func (a *application) warmCache(ctx context.Context, diskCache diskCacheFlags, paths []string) error {
+	client, err := a.dialClient(ctx, cowstore.WithCacheSize(0), diskCache.getOption())
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	w := &cacheWarmer{client: client, capacity: diskCache.size}
+	w.readers, ctx = errgroup.WithContext(ctx)
+	w.readers.SetLimit(1 + maxWarmedFileCount)
+	w.readers.Go(func() error { return w.warmPaths(ctx, paths) })
+	if err := w.readers.Wait(); err != nil {
+		return err
+	}
+	fileCount, size, downloaded := w.fileCount.Load(), w.size.Load(), int64(client.Statistics().DownloadedBytes)
+	return a.printMessage(map[string]int64{"file_count": fileCount, "bytes": size, "downloaded_bytes": downloaded},
+		"cached %d files of %s: downloaded %s", fileCount, units.FormatSize(size), units.FormatSize(downloaded))
+}
+
+// cacheWarmer reads files through a client with a disk cache.
+type cacheWarmer struct {
+	client          *cowstore.Client
+	capacity        int64
+	readers         *errgroup.Group
+	fileCount, size atomic.Int64
+}
+
+func (w *cacheWarmer) warmPaths(ctx context.Context, paths []string) error {
+	for _, path := range paths {
+		resolved, err := w.client.EvalSymlinks(ctx, path, true)
+		if err != nil {
+			return err
+		}
+		entry, err := w.client.Stat(ctx, resolved)
+		if err == nil {
+			err = w.warmEntry(ctx, entry)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// warmEntry skips an entry that has been removed since its listing.
+func (w *cacheWarmer) warmEntry(ctx context.Context, entry cowstore.FileInfo) error {
+	switch entry.Type {
+	case cowstore.TypeFile:
+		w.readers.Go(func() error { return w.readFile(ctx, entry.Path) })
+	case cowstore.TypeDirectory:
+		for child, err := range w.client.ReadDir(ctx, entry.Path) {
+			if err == nil {
+				err = w.warmEntry(ctx, child)
+			}
+			if err != nil && !errors.Is(err, os.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return ctx.Err()
+}
+
+func (w *cacheWarmer) readFile(ctx context.Context, path string) error {
+	reader, err := w.client.Open(ctx, path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	extents, err := reader.ListExtents()
+	if err != nil {
+		return err
+	}
+	for _, extent := range extents {
+		if _, err := reader.WriteRangeTo(capacityChecker{w}, extent.Offset, extent.Length); err != nil {
+			return err
+		}
+	}
+	w.fileCount.Add(1)
+	w.size.Add(reader.Size())
+	return w.checkCache()
+}
+
+// checkCache fails once further downloads would not stay in the cache, or would evict the earlier ones. Files can share
+// blocks, so their sizes do not show that beforehand.
+func (w *cacheWarmer) checkCache() error {
+	if int64(w.client.Statistics().DownloadedBytes) > w.capacity {
+		return newUsageError("the files do not fit in --disk-cache-size %s", units.FormatSize(w.capacity))
+	}
+	return w.client.CheckDiskCache()
+}
+
+// capacityChecker is io.Discard that fails as checkCache does.
+type capacityChecker struct{ *cacheWarmer }
+
+// Write implements io.Writer.
+func (c capacityChecker) Write(p []byte) (int, error) { return len(p), c.checkCache() }
