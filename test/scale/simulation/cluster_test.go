@@ -51,6 +51,7 @@ type cluster struct {
 	catalogs         []*catalogHost
 	catalogAddresses []string
 	proxies          []*host
+	racks            map[string][]*host
 	operator         *catalogclient.Client
 	// catalogRequestCounts maps the name of a method to an *atomic.Int64 that counts its requests at all replicas.
 	catalogRequestCounts sync.Map
@@ -61,7 +62,10 @@ func startCluster(t *testing.T) *cluster {
 	// A bubble's clock begins before the origin of sched.System.
 	time.Sleep(time.Hour - sched.System.Now())
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &cluster{t: t, ctx: ctx, network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)}}
+	c := &cluster{
+		t: t, ctx: ctx, network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)},
+		racks: map[string][]*host{},
+	}
 	t.Cleanup(func() {
 		cancel()
 		c.tasks.Wait()
@@ -126,6 +130,12 @@ func newLogger(name string) *slog.Logger {
 
 func formatRack(index int) string { return fmt.Sprint("rack-", index%rackCount) }
 
+func (c *cluster) addToRack(added *host, index int) (rack string) {
+	rack = formatRack(index)
+	c.racks[rack] = append(c.racks[rack], added)
+	return rack
+}
+
 func (c *cluster) countCatalogRequest(method *rpc.Descriptor) {
 	count, isKnown := c.catalogRequestCounts.Load(method.Name)
 	if !isKnown {
@@ -157,7 +167,7 @@ func (c *cluster) startBlockServer(index int) {
 	catalog.PreferFollowers()
 	server := blockserver.New(blockserver.Options{
 		Scheduler: sched.System, Logger: logger, Caller: caller, Catalog: catalog, TokenKey: auth.LeaseTokenKey(tokenKey),
-		Stores: []*store.Store{opened}, Name: name, Address: name, Machine: name, Rack: formatRack(index),
+		Stores: []*store.Store{opened}, Name: name, Address: name, Machine: name, Rack: c.addToRack(started, index),
 	})
 	mux := new(rpc.Mux)
 	server.RegisterHandlers(mux)

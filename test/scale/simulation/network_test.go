@@ -44,6 +44,8 @@ type host struct {
 	lifetime context.Context
 	kill     context.CancelFunc
 	listener atomic.Pointer[listener]
+	// isCutOff loses every packet.
+	isCutOff atomic.Bool
 	// packetCount counts the packets that have left the queue.
 	packetCount atomic.Int64
 
@@ -136,6 +138,9 @@ func (n *network) flushStream(s *stream) bool {
 }
 
 func (n *network) enqueuePacket(target *host, added *packet) {
+	if target.isCutOff.Load() {
+		return
+	}
 	if target.queue = append(target.queue, added); len(target.queue) == 1 {
 		n.activeHosts = append(n.activeHosts, target)
 	}

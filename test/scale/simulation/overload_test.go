@@ -30,6 +30,7 @@ var (
 	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
 	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of four times the load, or 0")
 	recoverySeconds = flag.Int64("recovery-seconds", 3, "time after a fault or an overload until the limits must hold")
+	faultName       = flag.String("fault", "kill-leader", "one of "+fmt.Sprint(slices.Sorted(maps.Keys(faults))))
 	printsLog       = flag.Bool("print-log", false, "print the log messages of the nodes")
 
 	digitsPattern = regexp.MustCompile(`\d+`)
@@ -45,6 +46,7 @@ type phase struct {
 }
 
 func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
+	require.Contains(t, faults, *faultName)
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	synctest.Test(t, func(t *testing.T) {
 		w := startWorkload(startCluster(t))
@@ -52,13 +54,11 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 		idle := w.runPhase("idle", 2, 0)
 		w.runPhase("start", 2, 0.25)
 		steady := w.runPhase("steady", 1, 1)
-		// The operations that are in flight at the kill belong to this phase.
-		beforeElection := w.runPhase("before election", 1, 1)
-		leader, _ := w.findLeader()
-		require.NotNil(t, leader)
-		leader.kill()
-		election := w.runPhase("election", *recoverySeconds, 1)
-		normalPhases := []phase{steady, w.runPhase("after election", 1, 1)}
+		// The operations that are in flight at the fault belong to this phase.
+		beforeFault := w.runPhase("before fault", 1, 1)
+		faultyCount := faults[*faultName](w.cluster)
+		faulty := w.runPhase("fault", *recoverySeconds, 1)
+		normalPhases := []phase{steady, w.runPhase("after fault", 1, 1)}
 		var overload, recovery phase
 		if *overloadSeconds > 0 {
 			overload, recovery = w.runPhase("overload", *overloadSeconds, 4), w.runPhase("recovery", *recoverySeconds, 1)
@@ -75,9 +75,9 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 				assert.LessOrEqual(t, sum.Latencies.GetPercentile(99), kind.latencyLimit,
 					"p99 of kind=%s in %+v", kind.name, normal)
 			}
-			sum := w.timeline.SumSeconds(kind.name, beforeElection.start, election.end)
+			sum := w.timeline.SumSeconds(kind.name, beforeFault.start, faulty.end)
 			assert.LessOrEqual(t, float64(sum.FailedCount), 60*kind.rate/1000,
-				"failures of kind=%s around the election, against 0.1%% of a minute's operations", kind.name)
+				"failures of kind=%s around the fault, against 0.1%% of a minute's operations", kind.name)
 			for second := overload.start; second < overload.end; second++ {
 				timelyCount := countTimely(w.timeline.SumSeconds(kind.name, second, second+1), kind.latencyLimit)
 				assert.GreaterOrEqual(t, float64(timelyCount), kind.rate,
@@ -86,8 +86,8 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 		}
 		for _, stable := range append(normalPhases, overload, recovery, drain) {
 			expectedDownCount := 0
-			if stable.start > election.start {
-				expectedDownCount = 1
+			if stable.start > faulty.start {
+				expectedDownCount = faultyCount
 			}
 			assert.Zero(t, stable.electionCount, "elections in %+v", stable)
 			assert.Equal(t, expectedDownCount, stable.downCount, "down nodes in %+v", stable)

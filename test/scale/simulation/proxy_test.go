@@ -29,7 +29,7 @@ func (c *cluster) startProxies() {
 		started.listener.Store(&listener{mux, func(*rpc.Descriptor) {}})
 		c.runTasks(started, server.Run)
 		_, err := catalogclient.Call(context.Background(), server.Catalog, protocol.RegisterProxy,
-			&protocol.Proxy{Address: name, Rack: formatRack(index)})
+			&protocol.Proxy{Address: name, Rack: c.addToRack(started, index)})
 		require.NoError(c.t, err)
 		c.proxies = append(c.proxies, started)
 	}
