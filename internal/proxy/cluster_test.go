@@ -42,6 +42,8 @@ type cluster struct {
 	nodes   map[string]*node
 	// isCut reports whether packets from source to destination are lost. It may be nil.
 	isCut func(source, destination string) bool
+	// failsLookups reports whether the proxy at address answers each lookup with errcode.Internal. It may be nil.
+	failsLookups func(address string) bool
 	// callCounts is keyed by "destination method".
 	callCounts map[string]int
 }
@@ -182,6 +184,16 @@ func (c *cluster) startProxy(name string) {
 		Caller: &caller{c, identity, process.lifetime}, CatalogAddresses: replicaAddresses,
 	})
 	server.RegisterHandlers(&process.mux)
+	process.mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+			var isFaulty bool
+			c.update(func() { isFaulty = method == protocol.Lookup.Descriptor && c.failsLookups != nil && c.failsLookups(name) })
+			if isFaulty {
+				return rpc.Message{}, errcode.Internal
+			}
+			return next(ctx, body, payload)
+		}
+	})
 	go server.Run(process.lifetime)
 	c.update(func() { c.nodes[name] = process })
 }

@@ -203,6 +203,22 @@ func TestClientLeavesAProxyThatFails(t *testing.T) {
 	}
 }
 
+func TestClientLeavesAProxyThatFailsOneMethod(t *testing.T) {
+	for _, faultyCount := range []int{1, 2} {
+		runCluster(t, 2, func(t *testing.T, c *cluster) {
+			client := c.newClient("artist")
+			preferred := client.WaitForProxy(t.Context())
+			c.update(func() {
+				c.failsLookups = func(address string) bool { return address == preferred || faultyCount == 2 }
+			})
+			_, err := c.lookUp(client, "/")
+			require.NoError(t, err)
+			require.Equal(t, 2, c.takeCallCount(protocol.Lookup.Descriptor, "proxy-1", "proxy-2"))
+			require.Equal(t, 1, c.takeCallCount(protocol.Lookup.Descriptor, replicaAddresses...))
+		})
+	}
+}
+
 func TestClientWorksWithoutProxiesUntilOneReturns(t *testing.T) {
 	for name, inject := range map[string]func(*cluster){
 		"killed": func(c *cluster) {

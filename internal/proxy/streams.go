@@ -20,11 +20,23 @@ const (
 	creditRetryDelay  = 200 * time.Millisecond
 )
 
-// laneOptions has the queue of each lane. A commit's latency limit is five times a read's. Large requests stay in
-// order.
+const (
+	// maxQueueDelay lets the backlog of an election, or of a lost proxy, drain. New requests go first meanwhile.
+	maxQueueDelay = 3 * time.Second
+	// retryDelayDivisor shortens the errcode.Error.RetryDelay of a shed request, which flow derives from maxQueueDelay.
+	retryDelayDivisor = 6
+)
+
+// MaxQueuedRequestCount bounds the new and the retried requests that wait for the credits of the leader and a follower.
+const MaxQueuedRequestCount = 2 * (maxWaitingReadCost + maxWaitingWriteCost)
+
+const maxWaitingReadCost, maxWaitingWriteCost = 14_000, 4000
+
+// laneOptions has the queue of each lane. A commit's latency limit is five times a read's, and large requests stay in
+// order. The bounds hold about 3 s of a busy proxy's requests.
 var laneOptions = [protocol.LaneCount]flow.Options{
-	protocol.ReadLane:  {MaxWaitingCost: 1 << 13, TargetDelay: 20 * time.Millisecond, MaxDelay: 500 * time.Millisecond},
-	protocol.WriteLane: {MaxWaitingCost: 1 << 13, TargetDelay: 100 * time.Millisecond, MaxDelay: time.Second},
+	protocol.ReadLane:  {MaxWaitingCost: maxWaitingReadCost, TargetDelay: 20 * time.Millisecond, MaxDelay: maxQueueDelay},
+	protocol.WriteLane: {MaxWaitingCost: maxWaitingWriteCost, TargetDelay: 100 * time.Millisecond, MaxDelay: maxQueueDelay},
 	protocol.BulkLane:  {MaxWaitingCost: 1 << 16},
 }
 
@@ -146,7 +158,9 @@ func (s *stream) acquireCredits(ctx context.Context, lane protocol.Lane, request
 		case ctx.Err() != nil:
 			return nil, errcode.Unreachable.Errorf("the request to %s was not sent: %s", s.address, err.Error())
 		case maxDelay == 0 || now-max(start, time.Duration(s.lastAnswer.Load())) < maxDelay/2:
-			return nil, err
+			refusal := errcode.Convert(err)
+			refusal.RetryDelay /= retryDelayDivisor
+			return nil, refusal
 		}
 		// The replica is silent, as during an election, which must be only a delay.
 	}

@@ -18,6 +18,9 @@ import (
 // refusal might otherwise arrive after the deadline, and turn a refused commit into an unknown one.
 const minProxiedRetryTime = 2 * maxRefusalMargin
 
+// After maxProxyFaultCount internal errors of proxies, a request goes to the replicas.
+const maxProxyFaultCount = 2
+
 // call is one request with its retries, which have one deadline. Those that search for the leader are paced by the
 // client's leaderSearch, and all others are charged to its retry.Budget.
 type call struct {
@@ -32,6 +35,8 @@ type call struct {
 	refusals handshakeRefusals
 	// searchCount counts the tries that have found no leader.
 	searchCount int
+	// proxyFaultCount counts the tries that a proxy has failed with errcode.Internal.
+	proxyFaultCount int
 	// isAmbiguous means that a try may have been executed without an answer.
 	isAmbiguous bool
 	// wasProxied describes the last try.
@@ -86,8 +91,8 @@ func (c *call) runUntil(ctx context.Context, deadline time.Duration) (isAnswered
 
 // runTry sends the request once, unless no leader is found until deadline.
 func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
-	if c.wasProxied = c.usesProxies && c.class != 0; c.wasProxied {
-		c.wasProxied, err = c.TryProxy(ctx, c.send)
+	if c.wasProxied = c.usesProxies && c.class != 0 && c.proxyFaultCount < maxProxyFaultCount; c.wasProxied {
+		c.wasProxied, err = c.runProxiedTry(ctx, deadline)
 	}
 	if !c.wasProxied {
 		err = c.search.runTry(ctx, c.Client, deadline, func() error {
@@ -104,6 +109,26 @@ func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
 		c.budget.RecordSuccess()
 	}
 	return err
+}
+
+// runProxiedTry leaves a proxy that fails the request by a fault of its own, which no probe may show.
+func (c *call) runProxiedTry(ctx context.Context, deadline time.Duration) (hasProxy bool, err error) {
+	var proxyAddress string
+	start := c.scheduler.Now()
+	hasProxy, err = c.TryProxy(ctx, func(ctx context.Context, address string) error {
+		proxyAddress = address
+		return c.send(ctx, address)
+	})
+	switch code, now := errcode.Classify(err), c.scheduler.Now(); {
+	case proxyAddress == "":
+	case code == errcode.Internal && protocol.IsEssential(c.method):
+		c.proxyFaultCount++
+		c.proxies.demoteProxy(proxyAddress)
+		err = errcode.NoResponse.Errorf("proxy at %s failed: %s", proxyAddress, err.Error())
+	case code == errcode.NoResponse && now >= deadline && now-start > maxHoldTime && c.class != protocol.ForwardLongPoll:
+		c.proxies.demoteProxy(proxyAddress)
+	}
+	return hasProxy, err
 }
 
 func (c *call) sendToReplica(ctx context.Context, address string) error {

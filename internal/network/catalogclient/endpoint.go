@@ -1,6 +1,7 @@
 package catalogclient
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"sync"
@@ -18,6 +19,8 @@ type endpoint struct {
 	// getThreshold returns the silence after which examineSilence is called. That returns the delay of its next call.
 	getThreshold   func() time.Duration
 	examineSilence func(address string, silence time.Duration) (delay time.Duration)
+	// maxCheckDelay, if set, bounds the time between two checks, for a threshold that may fall.
+	maxCheckDelay time.Duration
 	// isOnlyNode, if set, reports that no other node can replace the one at address, whose silence is then not examined.
 	isOnlyNode func(address string) bool
 
@@ -96,7 +99,7 @@ func cancelTries(tries *list.List, isAbandoned func(address string) bool) {
 // watchTries runs while tries are in flight.
 func (e *endpoint) watchTries() {
 	for delay := e.getThreshold(); ; {
-		e.scheduler.Wait(context.Background(), nil, delay)
+		e.scheduler.Wait(context.Background(), nil, min(delay, cmp.Or(e.maxCheckDelay, delay)))
 		address, silence, hasTries := e.measureSilence()
 		if !hasTries {
 			return

@@ -48,6 +48,7 @@ func newFollowerSelector(scheduler sched.Scheduler, replicas *addressList) *foll
 	}
 	f.endpoint = endpoint{
 		scheduler: scheduler, lastResponse: now, getThreshold: f.getTimeout, examineSilence: f.abandonSilentFollower,
+		maxCheckDelay: minimumFollowerTimeout,
 	}
 	return f
 }

@@ -30,7 +30,7 @@ func NewForProxy(
 
 // Forward sends an encoded request on behalf of the peer of ctx. It resends it while replicas fail, and leaves the
 // retry of a shed one to that peer. If any try may have been executed without an answer, every error is
-// errcode.OutcomeUnknown (R7), except for a read.
+// errcode.OutcomeUnknown or errcode.Internal (R7), except for a read.
 func (c *Client) Forward(ctx context.Context, method *rpc.Descriptor, body, payload []byte) (rpc.Message, error) {
 	isRead := protocol.IsServedByFollowers(method)
 	if isRead {
@@ -50,7 +50,7 @@ func (c *Client) Forward(ctx context.Context, method *rpc.Descriptor, body, payl
 		return err
 	})
 	err := call.forward(rpc.WithOrigin(ctx, rpc.GetPeer(ctx)))
-	if errcode.Classify(err) == errcode.OutcomeUnknown {
+	if code := errcode.Classify(err); code == errcode.OutcomeUnknown || code == errcode.Internal {
 		return response, err
 	}
 	return response, classifyMutationError(err, call.isAmbiguous && !isRead)

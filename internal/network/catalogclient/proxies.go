@@ -14,8 +14,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// proxySilenceThreshold is how long a proxy may answer nothing before it is probed.
-const proxySilenceThreshold = 500 * time.Millisecond
+const (
+	// proxySilenceThreshold is how long a proxy may answer nothing before it is probed.
+	proxySilenceThreshold = 500 * time.Millisecond
+	// demotionDuration is how long a proxy ranks last after it has failed a request, although it may pass probes.
+	demotionDuration = 10 * time.Minute
+)
 
 // A client that does not use its preferred proxy probes for it again after these delays.
 var (
@@ -33,6 +37,8 @@ type proxySelector struct {
 	seed   uint64
 
 	proxies []*protocol.Proxy
+	// demotionEnds is keyed by address.
+	demotionEnds map[string]time.Duration
 	// selected is closed when the running selection ends, and is nil without one.
 	selected chan struct{}
 	// hasFailed makes requests wait for that selection.
@@ -43,7 +49,7 @@ type proxySelector struct {
 }
 
 func newProxySelector(scheduler sched.Scheduler, prober *proxyProber) *proxySelector {
-	s := &proxySelector{prober: prober, seed: scheduler.Uint64()}
+	s := &proxySelector{prober: prober, seed: scheduler.Uint64(), demotionEnds: map[string]time.Duration{}}
 	s.endpoint = endpoint{
 		scheduler: scheduler, lastResponse: scheduler.Now(), examineSilence: s.examineSilentProxy,
 		getThreshold: func() time.Duration { return proxySilenceThreshold },
@@ -101,6 +107,16 @@ func (s *proxySelector) examineProxy(address string, hasFailed bool) {
 	}
 }
 
+// demoteProxy replaces the proxy at address, if it is in use and another one works.
+func (s *proxySelector) demoteProxy(address string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if address == s.address {
+		s.demotionEnds[address], s.hasFailed = s.scheduler.Now()+demotionDuration, true
+		s.startSelection("")
+	}
+}
+
 // getProxy returns either the address, or a channel that is closed when it is known.
 func (s *proxySelector) getProxy() (address string, selected <-chan struct{}) {
 	s.mutex.Lock()
@@ -128,13 +144,17 @@ func (s *proxySelector) setProxies(proxies []*protocol.Proxy) {
 
 // rankProxies returns the addresses in order of preference. It requires the mutex.
 func (s *proxySelector) rankProxies() (addresses []string) {
+	now := s.scheduler.Now()
 	computeWeight := func(proxy *protocol.Proxy) uint64 {
 		hash := fnv.New64a()
 		hash.Write([]byte(proxy.Name))
-		weight := rand.NewPCG(s.seed, hash.Sum64()).Uint64() >> 1
+		weight := rand.NewPCG(s.seed, hash.Sum64()).Uint64() >> 2
 		// A proxy that works for this client is kept, whatever the leader has observed.
 		if !proxy.Up && proxy.Address != s.address {
 			weight |= 1 << 63
+		}
+		if end, isDemoted := s.demotionEnds[proxy.Address]; isDemoted && now < end {
+			weight = 1<<62 | uint64(end-now) | weight&(1<<63)
 		}
 		return weight
 	}

@@ -46,6 +46,8 @@ type ServerOptions struct {
 	// QueuedBytes is the memory for payloads in the queues of the node's disks, which bound it themselves. It adds to the
 	// limits on both requests and responses.
 	QueuedBytes int64
+	// QueuedRequestCount is the number of small requests that the node's own queues bound. It adds to that limit too.
+	QueuedRequestCount int64
 	// AddArrivingRequests, if set, receives 1 when a client's large request begins to arrive, and -1 when it has ended.
 	AddArrivingRequests func(ctx context.Context, difference int64)
 	// GetProxyFlushInterval, if set, returns the mean time between two writes to the connection of a proxy.
@@ -83,7 +85,7 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		mux:               mux,
 		options:           options,
 		connections:       semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
-		requestMemory:     semaphore.NewWeighted(requestMemoryLimit),
+		requestMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedRequestCount*requestOverhead),
 		payloadMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
 		responseMemory:    newSharedMemory(responseMemoryLimit + options.QueuedBytes),
 		slowRequestMemory: semaphore.NewWeighted(requestMemoryLimit / 2),
