@@ -47,7 +47,8 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 	registerProgramHandler(&mux, getLevel)
 	mux.Wrap(WrapHandler)
 	filter := installRemoteRevocationFilter(&mux, catalog)
-	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: getLevel},
+	return serveNode(ctx, node.Node, &mux,
+		transport.ServerOptions{GetLevel: getLevel, QueuedRequestCount: proxy.MaxQueuedRequestCount},
 		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, metrics.NewProxySource(server)),
 		registration.run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run),
 		newInfallibleTask(func(ctx context.Context) { saveCatalogAddresses(ctx, catalog, addressPath) }),

@@ -187,7 +187,9 @@ func (c *cluster) startProxy(name string) {
 	process.mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			var isFaulty bool
-			c.update(func() { isFaulty = method == protocol.Lookup.Descriptor && c.failsLookups != nil && c.failsLookups(name) })
+			c.update(func() {
+				isFaulty = method == protocol.Lookup.Descriptor && c.failsLookups != nil && c.failsLookups(name)
+			})
 			if isFaulty {
 				return rpc.Message{}, errcode.Internal
 			}

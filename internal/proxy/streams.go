@@ -21,6 +21,7 @@ const (
 )
 
 const (
+	readTargetDelay = 20 * time.Millisecond
 	// maxQueueDelay lets the backlog of an election, or of a lost proxy, drain. New requests go first meanwhile.
 	maxQueueDelay = 3 * time.Second
 	// retryDelayDivisor shortens the errcode.Error.RetryDelay of a shed request, which flow derives from maxQueueDelay.
@@ -35,8 +36,8 @@ const maxWaitingReadCost, maxWaitingWriteCost = 14_000, 4000
 // laneOptions has the queue of each lane. A commit's latency limit is five times a read's, and large requests stay in
 // order. The bounds hold about 3 s of a busy proxy's requests.
 var laneOptions = [protocol.LaneCount]flow.Options{
-	protocol.ReadLane:  {MaxWaitingCost: maxWaitingReadCost, TargetDelay: 20 * time.Millisecond, MaxDelay: maxQueueDelay},
-	protocol.WriteLane: {MaxWaitingCost: maxWaitingWriteCost, TargetDelay: 100 * time.Millisecond, MaxDelay: maxQueueDelay},
+	protocol.ReadLane:  {MaxWaitingCost: maxWaitingReadCost, TargetDelay: readTargetDelay, MaxDelay: maxQueueDelay},
+	protocol.WriteLane: {MaxWaitingCost: maxWaitingWriteCost, TargetDelay: 5 * readTargetDelay, MaxDelay: maxQueueDelay},
 	protocol.BulkLane:  {MaxWaitingCost: 1 << 16},
 }
 

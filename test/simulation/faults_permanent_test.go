@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"flag"
 	"slices"
 	"strings"
 	"time"
@@ -100,16 +99,8 @@ func listPermanentFaults() (list []permanentFault) {
 	for index := firstProxyIndex; index < len(list); index++ {
 		list[index].proxyCount = 2
 	}
-	return slices.DeleteFunc(list, func(listed permanentFault) bool {
-		return !*includesOpenFaults && slices.Contains(openFaults, listed.name)
-	})
+	return list
 }
-
-// Clients do not yet work around openFaults.
-var (
-	openFaults         = []string{"proxy failing Lookup", "proxy without large messages"}
-	includesOpenFaults = flag.Bool("open-faults", false, "include the permanent faults that are known to fail")
-)
 
 // injectPermanentFault returns the name of the affected node.
 func (s *simulation) injectPermanentFault(injected permanentFault, flapPeriod time.Duration) string {
