@@ -20,8 +20,6 @@ const (
 	RetryCost   Cost = 10
 	HedgeCost   Cost = 20
 	RewriteCost Cost = 50
-	// RefusalCost is the former name of RetryCost.
-	RefusalCost = RetryCost
 )
 
 const (
@@ -29,6 +27,10 @@ const (
 	// failoverReserve is left to the first failovers of a call, so that calls which keep failing do not delay them.
 	failoverReserve Cost = 50
 )
+
+// A late operation would displace a new one. So it is retried only once no new one has been shed for quietFactor times
+// the server's RetryDelay, and at least minQuietTime.
+const quietFactor, minQuietTime = 2, 250 * time.Millisecond
 
 // probeBackoff paces the retries that an exhausted Budget still allows. A retry that succeeds restarts it.
 var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Second, Factor: 1.25}
@@ -49,6 +51,8 @@ type Budget struct {
 	nextProbeTime time.Duration
 	// holdoffEnd is the latest time before which a server has asked for no new request.
 	holdoffEnd time.Duration
+	// Operations that were shed wait until resumeTime, which is quietTime after the last new one was.
+	resumeTime, quietTime time.Duration
 }
 
 // waiter is a retry that waits for RetryCost. Only the first one takes tokens, and has a timer for the next probe.
@@ -62,7 +66,7 @@ type waiter struct {
 // NewBudget returns a full Budget.
 func NewBudget(scheduler sched.Scheduler) *Budget {
 	now := scheduler.Now()
-	return &Budget{scheduler: scheduler, tokens: capacity, nextProbeTime: now, holdoffEnd: now}
+	return &Budget{scheduler: scheduler, tokens: capacity, nextProbeTime: now, holdoffEnd: now, resumeTime: now}
 }
 
 // RecordSuccess adds one token.
@@ -96,11 +100,6 @@ func (b *Budget) TakeTokens(cost Cost) bool {
 	}
 	b.tokens -= cost
 	return true
-}
-
-// WaitForRetry returns once a refused request may be repeated, ctx has ended, or the scheduler has reached deadline.
-func (b *Budget) WaitForRetry(ctx context.Context, deadline time.Duration) {
-	b.waitForTokens(ctx, 1, failoverReserve, deadline)
 }
 
 // waitForTokens reports whether it has taken RetryCost or a probe before deadline and the end of ctx.
@@ -160,15 +159,28 @@ func (b *Budget) wakeFirstWaiter() {
 	}
 }
 
-func (b *Budget) extendHoldoff(delay time.Duration) {
+// recordShedding follows the first refusal of a request, which has no retryDelay if it was held off or shed locally.
+func (b *Budget) recordShedding(now, retryDelay time.Duration, beginsOperation bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.holdoffEnd = max(b.holdoffEnd, b.scheduler.Now()+delay)
+	if retryDelay > 0 {
+		b.holdoffEnd, b.quietTime = max(b.holdoffEnd, now+retryDelay), quietFactor*retryDelay
+	} else if now >= b.resumeTime {
+		b.quietTime = 0
+	}
+	if b.resumeTime = max(b.resumeTime, b.holdoffEnd); beginsOperation {
+		b.resumeTime = max(b.resumeTime, now+max(b.quietTime, minQuietTime))
+	}
 }
 
-// getHoldoff returns the remaining time without new requests, which is not positive if there is none.
-func (b *Budget) getHoldoff() time.Duration {
+func (b *Budget) isHeldOff() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return b.holdoffEnd - b.scheduler.Now()
+	return b.scheduler.Now() < b.holdoffEnd
+}
+
+func (b *Budget) getResumeTime() time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.resumeTime
 }

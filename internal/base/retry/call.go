@@ -3,7 +3,6 @@ package retry
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -16,14 +15,6 @@ var (
 )
 
 const promotionInterval = 4
-
-// MaxBacklogLength bounds a Backlog. No program with at most as many concurrent operations reaches it.
-const MaxBacklogLength = 1024
-
-// Backlog counts the shed operations that wait for a retry, in one or more Budgets. Beyond MaxBacklogLength, a program
-// offers load whatever the latency, and further ones fail at once: they would hold its memory until their timeout, and
-// then prolong the overload. Later steps of an operation are not counted. The zero value is empty.
-type Backlog struct{ length atomic.Int64 }
 
 // Call is the state of one request with its retries. It is not safe for concurrent use. Each Wait method reports
 // whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline, or
@@ -44,7 +35,7 @@ func (b *Budget) NewCall() Call { return Call{budget: b} }
 // WaitForAdmission precedes the first try of a request that begins an operation. While the errcode.Error.RetryDelay
 // of a shed request lasts, it sheds the request without a packet, and waits as WaitForRetry would after a refusal.
 func (c *Call) WaitForAdmission(ctx context.Context, deadline time.Duration) bool {
-	if c.beginsOperation = true; c.retryCount > 0 || c.budget.getHoldoff() <= 0 {
+	if c.beginsOperation = true; c.retryCount > 0 || !c.budget.isHeldOff() {
 		return true
 	}
 	return c.WaitForRetry(ctx, deadline, errcode.Overloaded)
@@ -59,30 +50,39 @@ func (c *Call) WaitForFailover(ctx context.Context, deadline time.Duration) bool
 
 // WaitForRetry precedes any other retry, after a try that has failed with cause.
 func (c *Call) WaitForRetry(ctx context.Context, deadline time.Duration, cause error) bool {
-	scheduler, backoff, retryDelay := c.budget.scheduler, failureBackoff, time.Duration(0)
-	if errors.Is(cause, errcode.Overloaded) {
-		if refusal, ok := errors.AsType[*errcode.Error](cause); ok {
-			retryDelay = refusal.RetryDelay
-		}
-		if !c.wasShed {
-			// A server sheds retries first, so only the refusal of a new request shows that it has no room for new ones.
-			c.budget.extendHoldoff(retryDelay)
-		}
-		backoff, c.wasShed = overloadBackoff, true
-		if backlog := c.budget.Backlog; backlog != nil && c.beginsOperation {
-			defer backlog.length.Add(-1)
-			if backlog.length.Add(1) > MaxBacklogLength {
-				return false
-			}
-		}
+	if !errors.Is(cause, errcode.Overloaded) {
+		c.sleepUntil(ctx, min(c.drawBackoffEnd(failureBackoff), deadline))
+		return c.WaitForFailover(ctx, deadline)
 	}
-	delay := backoff.DrawDelay(scheduler, c.backoffCount)
-	c.backoffCount++
-	if c.wasShed {
-		delay += max(retryDelay, c.budget.getHoldoff())
+	budget, isNew := c.budget, !c.wasShed
+	now, retryDelay := budget.scheduler.Now(), time.Duration(0)
+	if refusal, ok := errors.AsType[*errcode.Error](cause); ok {
+		retryDelay = refusal.RetryDelay
 	}
-	scheduler.Wait(ctx, nil, max(0, min(delay, deadline-scheduler.Now())))
+	if c.wasShed = true; isNew {
+		// A server sheds retries first, so only the refusal of a new request shows that it has no room for new ones.
+		budget.recordShedding(now, retryDelay, c.beginsOperation)
+	}
+	if backlog := budget.Backlog; backlog != nil && c.beginsOperation {
+		var endWait func()
+		ctx, endWait = backlog.addWait(ctx, now, isNew)
+		defer endWait()
+	}
+	c.sleepUntil(ctx, min(c.drawBackoffEnd(overloadBackoff)+retryDelay, deadline))
+	for c.beginsOperation && c.sleepUntil(ctx, min(budget.getResumeTime(), deadline)) {
+	}
 	return c.WaitForFailover(ctx, deadline)
+}
+
+func (c *Call) drawBackoffEnd(backoff sched.Backoff) time.Duration {
+	c.backoffCount++
+	return c.budget.scheduler.Now() + backoff.DrawDelay(c.budget.scheduler, c.backoffCount-1)
+}
+
+// sleepUntil returns false if end had passed already, or ctx has ended.
+func (c *Call) sleepUntil(ctx context.Context, end time.Duration) bool {
+	remaining := end - c.budget.scheduler.Now()
+	return remaining > 0 && sched.Sleep(ctx, c.budget.scheduler, remaining) == nil
 }
 
 // IsDemoted reports whether the next try goes behind new requests, unless it is a later step of an admitted operation.

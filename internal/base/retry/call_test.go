@@ -89,3 +89,72 @@ func TestRetryDelayOfNewRequestHoldsOffOthers(t *testing.T) {
 		require.Equal(t, now, sched.System.Now())
 	})
 }
+
+// sheddingServer serves one request in each millisecond, and queues 100.
+type sheddingServer struct {
+	mutex                     sync.Mutex
+	nextTime                  time.Time
+	promptCount, failureCount atomic.Int64
+}
+
+func (s *sheddingServer) runOperation(ctx context.Context, budget *Budget) {
+	call, start := budget.NewCall(), sched.System.Now()
+	deadline := start + 30*time.Second
+	for isAllowed := call.WaitForAdmission(ctx, deadline); isAllowed; {
+		if s.admitRequest() {
+			if call.RecordSuccess(); sched.System.Now() == start {
+				s.promptCount.Add(1)
+			}
+			return
+		}
+		isAllowed = call.WaitForRetry(ctx, deadline, &errcode.Error{Code: errcode.Overloaded, RetryDelay: time.Second})
+	}
+	s.failureCount.Add(1)
+}
+
+func (s *sheddingServer) admitRequest() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if time.Until(s.nextTime) > 100*time.Millisecond {
+		return false
+	}
+	s.nextTime = time.Now().Add(max(0, time.Until(s.nextTime)) + time.Millisecond)
+	return true
+}
+
+// offerLoad starts operationCount operations of 200 clients, and returns the longest backlog once all have ended.
+func (s *sheddingServer) offerLoad(ctx context.Context, operationCount int, interval time.Duration) (maxLength int) {
+	var backlog Backlog
+	budgets := make([]*Budget, 200)
+	for i := range budgets {
+		budgets[i] = NewBudget(sched.System)
+		budgets[i].Backlog = &backlog
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for i := range operationCount {
+		time.Sleep(interval)
+		group.Go(func() { s.runOperation(ctx, budgets[i%len(budgets)]) })
+		maxLength = max(maxLength, backlog.GetLength())
+	}
+	return maxLength
+}
+
+func TestOpenLoopKeepsItsGoodputAndLosesItsOldestOperations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const seconds, capacity = 20, 1000
+		var server sheddingServer
+		maxLength := server.offerLoad(t.Context(), 2*capacity*seconds, time.Second/(2*capacity))
+		require.Greater(t, server.promptCount.Load(), int64(0.8*capacity*seconds))
+		require.Positive(t, server.failureCount.Load())
+		require.Less(t, maxLength, MaxBacklogLength+4*capacity)
+	})
+}
+
+func TestBurstLosesNoOperation(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var server sheddingServer
+		require.Greater(t, server.offerLoad(t.Context(), 3000, 200*time.Microsecond), MaxBacklogLength)
+		require.Zero(t, server.failureCount.Load())
+	})
+}

@@ -105,14 +105,24 @@ func TestHungDiskAnnouncesAtLeastItsWaitingReads(t *testing.T) {
 	})
 }
 
-func TestPutYieldsNothingWhileReadsAreShed(t *testing.T) {
+func TestStandingDelayShedsReadsAndPutYieldsNothingMeanwhile(t *testing.T) {
 	runHardDisk(t, 100, func(t *testing.T, d *device) {
 		read := diskqueue.Request{Class: diskqueue.Read, Cost: blockCost}
-		admitted, err := d.Admit(read)
+		var admitted []*diskqueue.Ticket
+		for d.EstimateDelay(read) <= 100*time.Millisecond {
+			ticket, err := d.Admit(read)
+			require.NoError(t, err)
+			admitted = append(admitted, ticket)
+		}
+		urgent := diskqueue.Request{Class: diskqueue.Read, Cost: blockCost, RefusalDelay: 1}
+		inBurst, err := d.Admit(urgent)
 		require.NoError(t, err)
-		_, err = d.Admit(diskqueue.Request{Class: diskqueue.Read, Cost: blockCost, RefusalDelay: 1})
+		time.Sleep(time.Second)
+		_, err = d.Admit(urgent)
 		require.Error(t, err)
-		admitted.Release()
+		for _, ticket := range append(admitted, inBurst) {
+			ticket.Release()
+		}
 		largePut := diskqueue.Request{Class: diskqueue.Put, Cost: diskqueue.Cost{Seeks: 1, Bytes: 16 << 20}}
 		require.Equal(t, [][]any{{0}, {1}, {2}}, d.listTurns(t, read, largePut, read))
 	})

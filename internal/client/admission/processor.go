@@ -3,45 +3,53 @@ package admission
 import (
 	"cmp"
 	"context"
+	"math"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
-	// A process is overloaded from when a goroutine waits overloadRunDelay for a processor, until it has shed no
-	// operation for recoveryTime. Meanwhile operations start only at a wait under targetRunDelay, or half of that if they
-	// were shed before.
-	overloadRunDelay, targetRunDelay = 100 * time.Millisecond, 2 * time.Millisecond
-	recoveryTime                     = 750 * time.Millisecond
+	// A process may be overloaded while it has over maxActiveCount operations in progress, or over maxShedCount shed. A
+	// program with a few hundred workers never is: its own bound keeps the queues short.
+	maxActiveCount, maxShedCount = retry.MaxBacklogLength / 2, retry.MaxBacklogLength / 4
 	// Below minOperationsPerProcessor, the program's own work is what uses the processors.
 	minOperationsPerProcessor = 2
+	// Each operation that such a process admits first waits for probeTime. That timer's delay includes the run queues of
+	// both the kernel and the Go runtime. The factors keep it below maxTimerDelay in two of three cases.
+	probeTime, maxTimerDelay       = time.Millisecond, 3 * time.Millisecond
+	decreaseFactor, increaseFactor = 0.98, 1.01
+	// minShare keeps the probes frequent enough to notice the end of an overload.
+	minShare, maxShare = 0.02, 2
 )
 
-// process is common to all Limiters, as the processors are.
-var process struct {
+// processState is common to all Limiters, as the processors are.
+type processState struct {
 	activeCount atomic.Int64
-	// overloadedUntil holds a time.Duration.
-	overloadedUntil atomic.Int64
-	backlog         retry.Backlog
+	backlog     retry.Backlog
+
+	mutex sync.Mutex
+	// share is the admitted fraction of the new operations. Its excess over 1 is that of the shed ones.
+	share float64
 }
+
+var process = processState{share: maxShare}
 
 var errNoProcessor = errcode.Overloaded.Errorf("the client's process has no CPU time for more operations")
 
 // WaitForProcessor sheds a new operation as a server would, while the process has no CPU time for it. Every request in
-// progress would otherwise be late in the Go scheduler's queue, which no server can see.
+// progress would otherwise be late in the scheduler's queue, which no server can see.
 func (l *Limiter) WaitForProcessor(ctx context.Context) error {
-	call, deadline := l.retries.NewCall(), l.scheduler.Now()+l.timeout
-	if l.timeout == sched.NoTimeout || !l.isProcessOverloaded(&call) {
+	if l.retries.Backlog == nil || l.admitToProcess(ctx, 0) {
 		return nil
 	}
+	call, deadline := l.retries.NewCall(), l.scheduler.Now()+l.timeout
 	for isAllowed := call.WaitForAdmission(ctx, deadline); isAllowed; {
-		process.overloadedUntil.Store(int64(l.scheduler.Now() + recoveryTime))
-		if isAllowed = call.WaitForRetry(ctx, deadline, errNoProcessor); isAllowed && !l.isProcessOverloaded(&call) {
+		if isAllowed = call.WaitForRetry(ctx, deadline, errNoProcessor); isAllowed && l.admitToProcess(ctx, 1) {
 			call.RecordSuccess()
 			return nil
 		}
@@ -49,21 +57,28 @@ func (l *Limiter) WaitForProcessor(ctx context.Context) error {
 	return cmp.Or(ctx.Err(), errNoProcessor)
 }
 
-func (l *Limiter) isProcessOverloaded(call *retry.Call) bool {
-	if process.activeCount.Load() <= int64(minOperationsPerProcessor*runtime.NumCPU()) {
+// admitToProcess admits an operation with the probability by which the share exceeds reservedShare.
+func (l *Limiter) admitToProcess(ctx context.Context, reservedShare float64) bool {
+	activeCount := process.activeCount.Load()
+	if activeCount <= maxActiveCount && process.backlog.GetLength() <= maxShedCount {
+		return true
+	}
+	isIdle := activeCount <= int64(minOperationsPerProcessor*runtime.NumCPU())
+	if draw := float64(l.scheduler.Uint64()) / math.MaxUint64; !isIdle && draw > process.scaleShare(1)-reservedShare {
 		return false
 	}
-	maxRunDelay := targetRunDelay
-	if l.scheduler.Now() >= time.Duration(process.overloadedUntil.Load()) {
-		maxRunDelay = overloadRunDelay
-	} else if call.IsDemoted() {
-		maxRunDelay /= 2
+	start := l.scheduler.Now()
+	if l.scheduler.Wait(ctx, nil, probeTime); l.scheduler.Now()-start > probeTime+maxTimerDelay {
+		process.scaleShare(decreaseFactor)
+	} else {
+		process.scaleShare(increaseFactor)
 	}
-	return l.measureRunDelay() > maxRunDelay
+	return true
 }
 
-func (l *Limiter) measureRunDelay() time.Duration {
-	start := l.scheduler.Now()
-	runtime.Gosched()
-	return l.scheduler.Now() - start
+func (p *processState) scaleShare(factor float64) float64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.share = min(max(p.share*factor, minShare), maxShare)
+	return p.share
 }

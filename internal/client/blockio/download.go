@@ -137,7 +137,7 @@ func (d *download) choosePriority(call *retry.Call) flow.Priority {
 	if d.client.isForwarder {
 		return rpc.GetPriority(d.ctx)
 	}
-	return choosePriority(call, !d.gate.isClosed())
+	return choosePriority(call, !d.gate.isClosed() || rpc.GetPriority(d.ctx) == flow.PriorityHigh)
 }
 
 // waitForFailover returns false only in a Forwarder whose retry budget is exhausted.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -111,6 +112,7 @@ func (c *Client) tryProxy(
 	ctx context.Context, call *retry.Call, deadline time.Duration, isLaterStep bool,
 	send func(ctx context.Context, address string, timeout time.Duration) error,
 ) error {
+	isLaterStep = isLaterStep || rpc.GetPriority(ctx) == flow.PriorityHigh
 	if !isLaterStep && c.catalog.GetProxy() != "" && !call.WaitForAdmission(ctx, deadline) {
 		return errcode.Overloaded.Errorf("the proxy is overloaded, and has asked this client to send no new request")
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -66,6 +68,9 @@ func (u *Upload) PrefetchLeaves(ctx context.Context, root tree.Root, indexes []u
 		if isInNewLeaf && len(walk.paths) < protocol.MaxWalkPathCount {
 			walk.addPath(index, block.Span{})
 		}
+	}
+	if u.isAdmittedByProxy.Load() {
+		ctx = rpc.WithPriority(ctx, flow.PriorityHigh)
 	}
 	err := walk.run(ctx, false)
 	if err == nil && len(walk.paths) > 0 {

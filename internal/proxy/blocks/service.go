@@ -5,6 +5,7 @@ package blocks
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
@@ -21,9 +22,28 @@ import (
 // Costs are in bytes. Each block that a request names counts blockCost more than its length.
 const blockCost = 32 << 10
 
-var queueOptions = flow.Options{
-	Name: "the proxy", Capacity: 64 << 20, MaxWaitingCost: 256 << 20,
-	TargetDelay: 20 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
+const (
+	// minReadCapacity is what a proxy without spare CPU time still runs at once: about a dozen reads.
+	minReadCapacity = 1 << 20
+	// meanRetryDelay is how long a client sends no new request after a shed one. With a shorter one, most of the lookups
+	// that precede the reads would be wasted.
+	meanRetryDelay = time.Second
+)
+
+// Nearly every put follows an admitted walk, and waits for disks. So their queue only bounds memory.
+var (
+	readQueueOptions = flow.Options{
+		Name: "the proxy", Capacity: 64 << 20, MaxWaitingCost: 256 << 20,
+		TargetDelay: 10 * time.Millisecond, MaxDelay: 100 * time.Millisecond,
+	}
+	putQueueOptions = flow.Options{
+		Name: "the proxy", Capacity: 256 << 20, MaxWaitingCost: 128 << 20,
+		TargetDelay: 100 * time.Millisecond, MaxDelay: 500 * time.Millisecond,
+	}
+)
+
+type admissionQueue interface {
+	Acquire(context.Context, flow.Request) (*flow.Ticket, error)
 }
 
 // Options are the dependencies of a Service.
@@ -39,7 +59,8 @@ type Service struct {
 	scheduler sched.Scheduler
 	forwarder *blockio.Forwarder
 	nodes     *nodeCache
-	queue     *flow.Queue
+	reads     *flow.ProcessorQueue
+	puts      *flow.Queue
 }
 
 // New returns a Service. It makes no request.
@@ -48,7 +69,8 @@ func New(options Options) *Service {
 		scheduler: options.Scheduler,
 		forwarder: blockio.NewForwarder(options.Scheduler, options.Caller, options.Catalog),
 		nodes:     newNodeCache(options.Scheduler),
-		queue:     flow.New(options.Scheduler, queueOptions),
+		reads:     flow.NewProcessorQueue(options.Scheduler, readQueueOptions, minReadCapacity),
+		puts:      flow.New(options.Scheduler, putQueueOptions),
 	}
 }
 
@@ -59,21 +81,26 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.ProxyPut, s.putBlocks)
 }
 
-// Run refreshes the routes until ctx ends.
-func (s *Service) Run(ctx context.Context) { s.forwarder.Run(ctx) }
+// Run refreshes the routes and adapts the admission of reads until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	sched.RunAll(ctx, s.scheduler, s.forwarder.Run, s.reads.Run)
+}
 
 // ObserveHealth makes the service avoid the servers and stores that the catalog counts as down.
 func (s *Service) ObserveHealth(health *protocol.ServerHealth) { s.forwarder.ObserveHealth(health) }
 
 // admitRequest returns the context of the calls on behalf of the caller. Unless it fails, the handler calls finish.
 func (s *Service) admitRequest(
-	ctx context.Context, cost int, timeout int64,
+	ctx context.Context, queue admissionQueue, cost int, timeout int64,
 ) (_ context.Context, finish func(), err error) {
 	peer, deadline := rpc.GetPeer(ctx), s.scheduler.Now()+min(time.Duration(timeout), protocol.MaxProxyTimeout)
-	ticket, err := s.queue.Acquire(ctx, flow.Request{
+	ticket, err := queue.Acquire(ctx, flow.Request{
 		User: peer.GetPrincipal(), Cost: int64(cost), Priority: rpc.GetPriority(ctx),
 	})
 	if err != nil {
+		if refusal, isShed := errors.AsType[*errcode.Error](err); isShed {
+			refusal.RetryDelay = meanRetryDelay/2 + time.Duration(s.scheduler.Uint64()%uint64(meanRetryDelay))
+		}
 		return nil, nil, err
 	}
 	ctx, cancel := s.scheduler.WithTimeout(rpc.WithOrigin(ctx, peer), max(0, deadline-s.scheduler.Now()))
@@ -93,7 +120,7 @@ func (s *Service) getBlock(
 	if err != nil {
 		return nil, nil, err
 	}
-	ctx, finish, err := s.admitRequest(ctx, blockCost+selection.GetLength(), request.Timeout)
+	ctx, finish, err := s.admitRequest(ctx, s.reads, blockCost+selection.GetLength(), request.Timeout)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -131,7 +158,7 @@ func (s *Service) putBlocks(
 			"the put has %d members and %d bytes, expected %d members and the %d bytes of at least one block",
 			memberCount, len(payload), block.ReplicaCount, size)
 	}
-	ctx, finish, err := s.admitRequest(ctx, block.ReplicaCount*blockCost+size, request.Timeout)
+	ctx, finish, err := s.admitRequest(ctx, s.puts, block.ReplicaCount*blockCost+size, request.Timeout)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -69,7 +69,7 @@ func (s *Service) walkTree(
 	if request.IncludesData {
 		cost += block.SumLengths(w.spans)
 	}
-	ctx, finish, err := s.admitRequest(ctx, cost, request.Timeout)
+	ctx, finish, err := s.admitRequest(ctx, s.reads, cost, request.Timeout)
 	if err != nil {
 		return nil, nil, err
 	}
