@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -104,7 +106,8 @@ func (t *Transaction) rebaseFiles(ctx context.Context, kinds optionKind) error {
 // returns false, and changes nothing, if that would overwrite another writer's change. The turn also covers
 // additionalPaths.
 func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, error) {
-	isRebased, err := f.moveToCurrentVersion(ctx, additionalPaths)
+	// The edit has been uploaded, so its requests must not be shed as those of a new operation.
+	isRebased, err := f.moveToCurrentVersion(rpc.WithPriority(ctx, flow.PriorityHigh), additionalPaths)
 	if err != nil {
 		return false, fmt.Errorf("rebase %q: %w", f.options.path, f.transaction.lease.ExplainError(ctx, f.base, err))
 	}
