@@ -12,6 +12,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // After a conflict, a draft that has only appends moves behind the newest version.
@@ -191,7 +192,7 @@ func isPrefixOf(older, newer *cowstore.Reader) bool {
 		return false
 	}
 	differences, err := older.Diff(newer)
-	for _, different := range clipRanges(differences, 0, older.Size()) {
+	for _, different := range byterange.Clip(differences, 0, older.Size()) {
 		for offset, end := different.Offset, different.Offset+different.Length; offset < end; offset += maxRequestSize {
 			length := int(min(end-offset, maxRequestSize))
 			expected, olderError := readPadded(older, offset, length)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // Before Linux 6.6 writers use the page cache. The kernel copies a write to a complete page, and unlocks that before it
@@ -38,7 +39,7 @@ func (r *pageReads) addRead(read cowstore.Range) {
 func (r *pageReads) takeOverlap(written cowstore.Range) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	overlaps := len(clipRanges(r.ranges, written.Offset, written.Offset+written.Length)) > 0
+	overlaps := len(byterange.Clip(r.ranges, written.Offset, written.Offset+written.Length)) > 0
 	r.ranges = nil
 	return overlaps
 }

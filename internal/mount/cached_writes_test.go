@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/mountpoint"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -48,7 +49,7 @@ func TestHolderReadsItsCachedWritesBesideUnlocks(t *testing.T) {
 	require.NoError(t, err)
 	output, err := exec.CommandContext(t.Context(), "python3", "-c", counterProgram, options.Directory+"/file").
 		CombinedOutput()
-	require.NoError(t, detachMount(options.Directory))
+	require.NoError(t, mountpoint.Detach(options.Directory))
 	<-unmounted
 	require.NoError(t, err, "%s", output)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // maxChangedRangeCount bounds the memory of a changeSet's ranges at 16 MiB.
@@ -42,10 +43,10 @@ type truncation struct {
 }
 
 func (c *changeSet) addWrite(offset, length int64) {
-	c.hasEditedAppends = c.hasEditedAppends || len(clipRanges(c.appends, offset, offset+length)) > 0
+	c.hasEditedAppends = c.hasEditedAppends || len(byterange.Clip(c.appends, offset, offset+length)) > 0
 	c.addPeriod(offset, offset+length)
 	if len(c.ranges) < maxChangedRangeCount {
-		c.ranges = appendRange(c.ranges, cowstore.Range{Offset: offset, Length: length})
+		c.ranges = byterange.Append(c.ranges, cowstore.Range{Offset: offset, Length: length})
 	}
 }
 
@@ -60,12 +61,12 @@ func (c *changeSet) addPeriod(start, end int64) {
 }
 
 func (c *changeSet) addAppend(offset, length int64) {
-	c.appends = appendRange(c.appends, cowstore.Range{Offset: offset, Length: length})
+	c.appends = byterange.Append(c.appends, cowstore.Range{Offset: offset, Length: length})
 }
 
 func (c *changeSet) addTruncation(base cowstore.Version, oldSize, size int64) {
-	c.hasEditedAppends = c.hasEditedAppends || len(clipRanges(c.appends, size, oldSize)) > 0
-	c.appends = clipRanges(c.appends, 0, size)
+	c.hasEditedAppends = c.hasEditedAppends || len(byterange.Clip(c.appends, size, oldSize)) > 0
+	c.appends = byterange.Clip(c.appends, 0, size)
 	c.addPeriod(size, size)
 	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
 		c.truncatedAt, c.truncatedVersion, c.keptSize, c.isTruncatedAtOpen = time.Now(), base, size, false
@@ -84,14 +85,4 @@ func (c *changeSet) getRemainingBaseSize() int64 {
 		return max(min(c.baseSize, c.keptSize), c.survivingSize)
 	}
 	return c.baseSize
-}
-
-// clipRanges returns the parts of ranges from start up to end.
-func clipRanges(ranges []cowstore.Range, start, end int64) (clipped []cowstore.Range) {
-	for _, r := range ranges {
-		if offset := max(r.Offset, start); offset < min(r.Offset+r.Length, end) {
-			clipped = append(clipped, cowstore.Range{Offset: offset, Length: min(r.Offset+r.Length, end) - offset})
-		}
-	}
-	return clipped
 }

@@ -121,12 +121,13 @@ func (r *saveRun) discardDraft(cause error) {
 	if r.recordFailedDatabaseFile(n); r.sharedMemory != nil {
 		n.failedSharedMemory = r.sharedMemory
 	}
-	if d := n.draft; d != nil && d.size > 0 && !n.save.IsUnlinked() && !d.spool.isUnused() {
+	if d := n.draft; d != nil && d.size > 0 && !n.save.IsUnlinked() && !d.spool.IsUnused() {
 		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
 			d.cancelReplacement()
 			r.keepRefusedDraft(n)
 		}
-		r.saveLocalCopy(n, cause)
+		_, name := r.inodes.getLocation(n)
+		d.spool.KeepCopy(name, r.IsUnmounting(), r.logger.With("path", r.inodes.getPath(n), "cause", cause))
 	}
 	n.dropDraft()
 	r.inodes.detachInode(n)

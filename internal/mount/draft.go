@@ -14,6 +14,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/mount/spool"
 )
 
 // minConcurrentSpoolSize is the length of a write whose copy takes longer than waking another thread.
@@ -27,7 +28,7 @@ type draft struct {
 	volume *volume
 	inode  *kernelInode
 	size   int64
-	spool  spool
+	spool  spool.Spool
 
 	// file and transaction are nil while the draft is staged.
 	staged      stagingBuffer
@@ -70,8 +71,8 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	d.changes.baseSize, d.baseModifiedTime = d.size, n.info.ModifiedTime
 	base := n.info
 	base.Path = p.inodes.getPath(n)
-	if d.spool = p.spools.newSpool(base); n.save.IsUnlinked() {
-		d.spool.recordError(errSpoolUnlinked)
+	if d.spool = p.spools.NewSpool(base); n.save.IsUnlinked() {
+		d.spool.Unlink()
 	}
 	if err == nil && d.size > 0 {
 		err = d.beginFile(n.reader)
@@ -220,11 +221,11 @@ func (d *draft) appendRanges(source io.ReaderAt, ranges []cowstore.Range) error 
 func (d *draft) storeBytes(p []byte, offset int64) error {
 	end := offset + int64(len(p))
 	if len(p) < minConcurrentSpoolSize {
-		d.spool.writeAt(p, offset)
+		d.spool.WriteAt(p, offset)
 	} else {
 		// Nothing below uses the spool.
 		var spooling sync.WaitGroup
-		spooling.Go(func() { d.spool.writeAt(p, offset) })
+		spooling.Go(func() { d.spool.WriteAt(p, offset) })
 		defer spooling.Wait()
 	}
 	if d.file == nil {
@@ -259,7 +260,7 @@ func (d *draft) zeroRange(start, end int64) error {
 		return nil
 	}
 	d.recordWrite(start, end-start)
-	d.spool.writeZeros(start, end-start)
+	d.spool.WriteZeros(start, end-start)
 	if d.file == nil {
 		d.staged.zeroRange(start, end)
 		return nil
@@ -271,9 +272,9 @@ func (d *draft) zeroRange(start, end int64) error {
 }
 
 func (d *draft) recordWrite(offset, length int64) {
-	if d.spool.isUnused() {
+	if d.spool.IsUnused() {
 		// A new file has no path yet when its draft is created.
-		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
+		d.spool.SetPath(d.volume.inodes.getPath(d.inode))
 	}
 	d.changes.addWrite(offset, length)
 }
@@ -282,7 +283,7 @@ func (d *draft) truncate(size int64) error {
 	if size > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
-	d.spool.truncate(size)
+	d.spool.Truncate(size)
 	d.changes.addTruncation(d.baseVersion, d.size, size)
 	if d.file == nil {
 		d.staged.truncate(size)
@@ -308,7 +309,7 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 	}
 	d.size = size
 	d.changes.addWrite(0, size)
-	d.spool.replaceBase(source.Info(), size)
+	d.spool.ReplaceBase(source.Info(), size)
 	return nil
 }
 
@@ -408,7 +409,7 @@ func (d *draft) listOptions() []cowstore.OperationOption {
 }
 
 func (d *draft) close() {
-	d.spool.close()
+	d.spool.Close()
 	d.staged.release()
 	if d.transaction != nil {
 		d.transaction.Abort()

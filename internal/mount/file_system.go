@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/mount/spool"
 )
 
 // fileSystem combines the handlers of the FUSE requests.
@@ -40,7 +41,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	}
 	v.inodes = newInodeTable(v.newInode(kindEntry, root), &v.locks)
 	publisher := &publisher{
-		volume: v, spools: newSpoolDirectory(options),
+		volume: v, spools: spool.NewDirectory(options.RecoveryDirectory, options.ClusterID),
 		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), appendCommitDelay: defaultAppendCommitDelay,
 	}
 	resolver := &resolver{volume: v, publisher: publisher}

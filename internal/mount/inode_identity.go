@@ -110,7 +110,7 @@ func (t *inodeTable) markUnlinked(n *kernelInode) {
 	n.save.Unlink()
 	n.releaseName()
 	if n.draft != nil {
-		n.draft.spool.recordError(errSpoolUnlinked)
+		n.draft.spool.Unlink()
 	}
 	n.provenance.pin.release()
 	t.mutex.Lock()

@@ -1,11 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/mount/process"
@@ -14,12 +16,11 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/mountpoint"
 )
 
 // maxRequestSize is the kernel's default limit on one READ or WRITE.
 const maxRequestSize = 1 << 20
-
-const readOnlyFlag = "ro"
 
 // Options configures Serve.
 type Options struct {
@@ -47,7 +48,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if root.Type != cowstore.TypeDirectory {
 		return fmt.Errorf("mount root %q: %w", root.Path, cowstore.ErrNotDirectory)
 	}
-	if options.Directory, err = resolveLocalPath(options.Directory); err != nil {
+	if options.Directory, err = mountpoint.ResolvePath(options.Directory); err != nil {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
 	}
 	if options.IsReadOnly {
@@ -62,7 +63,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	fs := newFileSystem(requestCtx, client, root, options)
-	recovered := fs.publisher.spools.startRecovery(requestCtx, client, options.Logger)
+	recovered := fs.publisher.spools.StartRecovery(requestCtx, client, options.Logger)
 	unmounted, err := startServer(fs, options)
 	if err == nil {
 		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
@@ -71,7 +72,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 		select {
 		case <-unmounted:
 		case <-ctx.Done():
-			err = detachOwnMount(options.Directory, fs.device)
+			err = mountpoint.DetachOwn(options.Directory, fs.device)
 		}
 	}
 	defer time.AfterFunc(options.Timeout, cancelRequests).Stop()
@@ -93,7 +94,7 @@ func openLease(ctx context.Context, client *cowstore.Client) error {
 func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	filtered := &parentFilter{RawFileSystem: permissionFilter{fs}, relocator: fs.relocator}
 	handlers := newSupervisor(filtered, fs.volume, options)
-	server, err := attachMount(handlers, newMountOptions(options), options.Directory, options.Logger)
+	server, err := mountpoint.Attach(handlers, newMountOptions(options), options.Directory, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -102,14 +103,14 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 		handlers.watchdog.device, err = findFUSEDescriptor()
 	}
 	if err != nil {
-		return nil, errors.Join(err, detachMount(options.Directory))
+		return nil, errors.Join(err, mountpoint.Detach(options.Directory))
 	}
 	if err := raiseReadAhead(fs.device); err != nil {
 		options.Logger.Debug("keeping the kernel's default read-ahead", "error", err)
 	}
 	unmounted := make(chan struct{})
 	go func() {
-		if err := abortConnectionAtExit(fs.device, unmounted); err != nil {
+		if err := mountpoint.AbortConnectionAtExit(fs.device, unmounted); err != nil {
 			options.Logger.Warn("if this mount is killed, calls may wait until `umount -f`", "error", err)
 		}
 	}()
@@ -123,7 +124,7 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 func newMountOptions(options Options) *fuse.MountOptions {
 	flags := []string{"noatime"}
 	if options.IsReadOnly {
-		flags = append(flags, readOnlyFlag)
+		flags = append(flags, mountpoint.ReadOnlyFlag)
 	}
 	return &fuse.MountOptions{
 		FsName:        "cowstore",
@@ -151,4 +152,20 @@ func newMountOptions(options Options) *fuse.MountOptions {
 func raiseReadAhead(device uint64) error {
 	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	return os.WriteFile(setting, fmt.Append(nil, maxRequestSize>>10), 0)
+}
+
+// resolveRecoveryDirectory returns the absolute path of options.RecoveryDirectory, after checking it.
+func resolveRecoveryDirectory(options Options) (string, error) {
+	if options.RecoveryDirectory == "" {
+		return "", nil
+	}
+	mountPoint, mountError := mountpoint.ResolvePath(options.Directory)
+	directory, err := mountpoint.ResolvePath(options.RecoveryDirectory)
+	if err := cmp.Or(mountError, err); err != nil {
+		return "", err
+	}
+	if strings.HasPrefix(directory+"/", mountPoint+"/") {
+		return "", fmt.Errorf("%q is under the mount point", directory)
+	}
+	return directory, unix.Access(directory+"/", unix.W_OK|unix.X_OK)
 }

@@ -3,6 +3,8 @@ package mount
 import (
 	"encoding/binary"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -24,4 +26,13 @@ func TestPanicInAHandlerIsNotRecovered(t *testing.T) {
 	require.NoError(t, err)
 	reply := [][]byte{make([]byte, binary.Size(fuse.OutHeader{})), make([]byte, binary.Size(fuse.StatfsOut{}))}
 	require.PanicsWithValue(t, "injected", func() { server.HandleRequest([][]byte{request}, reply) })
+}
+
+func TestRecoveryDirectoryUnderALinkedMountPointIsRefused(t *testing.T) {
+	mountPoint, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(mountPoint, link))
+	for directory, recoveryDirectory := range map[string]string{mountPoint: link, link: mountPoint} {
+		_, err := resolveRecoveryDirectory(Options{Directory: directory, RecoveryDirectory: recoveryDirectory})
+		require.ErrorContains(t, err, "under the mount point")
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // pageCache tracks the kernel's pages of an inode.
@@ -159,7 +160,7 @@ func (d *draft) recordChangedBytes(pages, current []byte, offset int64, holders 
 	var changed []cowstore.Range
 	for index := range pages {
 		if isLocked[index] || pages[index] != current[index] {
-			changed = appendRange(changed, cowstore.Range{Offset: offset + int64(index), Length: 1})
+			changed = byterange.Append(changed, cowstore.Range{Offset: offset + int64(index), Length: 1})
 			if !isLocked[index] {
 				writers = nil
 			}

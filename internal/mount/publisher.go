@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/mount/save"
+	"github.com/timbrel-animation/cowstore/internal/mount/spool"
 )
 
 const (
@@ -19,7 +20,7 @@ const (
 // publisher performs the actions of the inodes' state machines (package save).
 type publisher struct {
 	*volume
-	spools            *spoolDirectory
+	spools            *spool.Directory
 	stagingBudget     *semaphore.Weighted
 	appendCommitDelay time.Duration
 }

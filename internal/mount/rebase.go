@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // maxLockRequestDelay is how soon after its truncation a program locks a file that it is about to replace.
@@ -132,12 +133,12 @@ func (d *draft) replayWrites(old *draft, oldBase *cowstore.Reader) error {
 	if c := old.changes; d.inode.save.HasWriteback() && oldBase != nil && !c.isTruncated() && !c.followsResolvedCommit {
 		edits = mergedContent{base: oldBase, edited: old, newest: d}
 	}
-	for _, written := range clipRanges(old.changes.ranges, 0, oldEnd) {
+	for _, written := range byterange.Clip(old.changes.ranges, 0, oldEnd) {
 		if err := d.copyRange(edits, written, written.Offset); err != nil {
 			return err
 		}
 	}
-	for _, written := range clipRanges(old.changes.ranges, oldEnd, old.size) {
+	for _, written := range byterange.Clip(old.changes.ranges, oldEnd, old.size) {
 		if err := d.copyRange(draftExtension{old}, written, written.Offset+shift); err != nil {
 			return err
 		}
@@ -159,8 +160,8 @@ type draftExtension struct{ draft *draft }
 func (e draftExtension) ReadAt(p []byte, offset int64) (int, error) {
 	d := e.draft
 	count, err := d.ReadAt(p, offset)
-	if errors.Is(err, cowstore.ErrLeaseExpired) && !d.inode.save.HasEdits() && d.spool.data != nil {
-		return d.spool.data.ReadAt(p, offset)
+	if errors.Is(err, cowstore.ErrLeaseExpired) && !d.inode.save.HasEdits() && d.spool.GetWrites() != nil {
+		return d.spool.GetWrites().ReadAt(p, offset)
 	}
 	return count, err
 }

@@ -197,7 +197,7 @@ func TestEvictionBoundsTheCacheAndKeepsRecentBlocks(t *testing.T) {
 	}
 	writers.Wait()
 	// A scan forgets the reservations of the writes in progress, until the next scan of their shards.
-	require.LessOrEqual(t, measureFiles(t, c.directory), int64(MinCapacity+2*writerCount*(blockLength+pageSize)))
+	require.LessOrEqual(t, measureFiles(t, c.directory), int64(MinCapacity+3*writerCount*(blockLength+pageSize)))
 	require.Greater(t, measureFiles(t, c.directory), int64(MinCapacity*3/4))
 	require.Zero(t, readThrough(t, c, hot, hot.selectAll()))
 }

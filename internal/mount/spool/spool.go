@@ -1,4 +1,6 @@
-package mount
+// Package spool repeats uncommitted writes on the local disk, and makes local copies of those that the cluster cannot
+// store or that a killed mount has left.
+package spool
 
 import (
 	"errors"
@@ -26,33 +28,33 @@ const (
 
 var (
 	errSpoolDisabled = errors.New("the recovery directory is not set")
-	// errSpoolUnlinked keeps the next mount from recovering the file.
 	errSpoolUnlinked = errors.New("the file has been removed")
 	errTooManySpools = errors.New("too many open files: local copies may use half of the mount's RLIMIT_NOFILE")
 )
 
-// spoolDirectory is the recovery directory, which other mounts and other users may share.
-type spoolDirectory struct {
+// Directory is the recovery directory, which other mounts and other users may share.
+type Directory struct {
 	path, clusterID string
 	minFreeSize     int64
 	// slots leaves half of the process's descriptors to its connections and to the search for holders.
 	slots *semaphore.Weighted
 }
 
-func newSpoolDirectory(options Options) *spoolDirectory {
+// NewDirectory returns the directory at path. If that is empty, the spools keep nothing.
+func NewDirectory(path, clusterID string) *Directory {
 	const descriptorsPerSpool = 2
-	return &spoolDirectory{
-		path: options.RecoveryDirectory, clusterID: options.ClusterID, minFreeSize: minLocalFreeSize,
+	return &Directory{
+		path: path, clusterID: clusterID, minFreeSize: minLocalFreeSize,
 		slots: semaphore.NewWeighted(int64(rlimit.GetDescriptorLimit() / 2 / descriptorsPerSpool)),
 	}
 }
 
-// spool repeats a draft's writes in a sparse file on the local disk, in case the cluster cannot store the draft or the
+// Spool repeats a draft's writes in a sparse file on the local disk, in case the cluster cannot store the draft or the
 // mount dies. Reading the draft back would not suffice: its uploaded blocks may be unreachable or freed by then.
 //
 // A failure of the spool does not affect the save.
-type spool struct {
-	directory *spoolDirectory
+type Spool struct {
+	directory *Directory
 	header    journalHeader
 	// baseSize bytes of the base have survived every truncation. size is that of the last one.
 	baseSize, size int64
@@ -63,22 +65,33 @@ type spool struct {
 	failure            error
 }
 
-func (d *spoolDirectory) newSpool(base cowstore.FileInfo) spool {
-	s := spool{directory: d, header: journalHeader{ClusterID: d.clusterID, Mode: base.Mode}}
-	s.replaceBase(base, base.Size)
+// NewSpool returns a spool with the content of base. It creates no file before the first write.
+func (d *Directory) NewSpool(base cowstore.FileInfo) Spool {
+	s := Spool{directory: d, header: journalHeader{ClusterID: d.clusterID, Mode: base.Mode}}
+	s.ReplaceBase(base, base.Size)
 	if d.path == "" {
 		s.failure = errSpoolDisabled
 	}
 	return s
 }
 
-// replaceBase makes the content the first size bytes of base.
-func (s *spool) replaceBase(base cowstore.FileInfo, size int64) {
-	s.close()
+// ReplaceBase makes the content the first size bytes of base.
+func (s *Spool) ReplaceBase(base cowstore.FileInfo, size int64) {
+	s.Close()
 	s.header.Base, s.baseSize, s.size = base, size, size
 }
 
-func (s *spool) writeAt(p []byte, offset int64) {
+// SetPath records where the content belongs, before the first write.
+func (s *Spool) SetPath(path string) { s.header.Path = path }
+
+// Unlink removes the spool of a removed file, which the next mount must not recover.
+func (s *Spool) Unlink() { s.recordError(errSpoolUnlinked) }
+
+// GetWrites returns the written bytes at their offsets, or nil if the spool does not have them.
+func (s *Spool) GetWrites() *os.File { return s.data }
+
+// WriteAt repeats a write.
+func (s *Spool) WriteAt(p []byte, offset int64) {
 	s.sizeUntilNextCheck -= len(p)
 	s.changeRange(cowstore.Range{Offset: offset, Length: int64(len(p))}, func() error {
 		_, err := s.data.WriteAt(p, offset)
@@ -86,7 +99,8 @@ func (s *spool) writeAt(p []byte, offset int64) {
 	})
 }
 
-func (s *spool) writeZeros(offset, length int64) {
+// WriteZeros repeats the zeroing of a range.
+func (s *Spool) WriteZeros(offset, length int64) {
 	s.changeRange(cowstore.Range{Offset: offset, Length: length}, func() error {
 		// The last byte extends data over the range.
 		_, err := s.data.WriteAt([]byte{0}, offset+length-1)
@@ -95,13 +109,13 @@ func (s *spool) writeZeros(offset, length int64) {
 	})
 }
 
-func (s *spool) changeRange(changed cowstore.Range, changeData func() error) {
+func (s *Spool) changeRange(changed cowstore.Range, changeData func() error) {
 	if s.failure == nil {
 		s.recordError(s.tryChange(changed, changeData))
 	}
 }
 
-func (s *spool) tryChange(changed cowstore.Range, changeData func() error) error {
+func (s *Spool) tryChange(changed cowstore.Range, changeData func() error) error {
 	if s.sizeUntilNextCheck < 0 {
 		s.sizeUntilNextCheck = spaceCheckInterval
 		if err := s.directory.checkFreeSpace(); err != nil {
@@ -120,7 +134,7 @@ func (s *spool) tryChange(changed cowstore.Range, changeData func() error) error
 	return s.addRecord(journalRecord{Write: &changed})
 }
 
-func (s *spool) createFiles() (err error) {
+func (s *Spool) createFiles() (err error) {
 	if !s.directory.slots.TryAcquire(1) {
 		return errTooManySpools
 	}
@@ -143,10 +157,10 @@ func (s *spool) createFiles() (err error) {
 
 func getDataPath(journal *os.File) string { return strings.TrimSuffix(journal.Name(), journalSuffix) }
 
-// isUnused reports whether the spool is known to have had no write.
-func (s *spool) isUnused() bool { return s.journal == nil && s.failure == nil }
+// IsUnused reports whether the spool is known to have had no write.
+func (s *Spool) IsUnused() bool { return s.journal == nil && s.failure == nil }
 
-func (d *spoolDirectory) checkFreeSpace() error {
+func (d *Directory) checkFreeSpace() error {
 	var usage unix.Statfs_t
 	if err := unix.Statfs(d.path, &usage); err != nil || int64(usage.Bavail)*usage.Bsize >= d.minFreeSize {
 		return err
@@ -154,22 +168,23 @@ func (d *spoolDirectory) checkFreeSpace() error {
 	return fmt.Errorf("%s has less than %s free", d.path, units.FormatSize(d.minFreeSize))
 }
 
-func (s *spool) truncate(size int64) {
+// Truncate repeats a change of the size.
+func (s *Spool) Truncate(size int64) {
 	s.baseSize, s.size = min(s.baseSize, size), size
 	if s.journal != nil {
 		s.recordError(errors.Join(s.data.Truncate(size), s.addRecord(journalRecord{BaseSize: &s.baseSize})))
 	}
 }
 
-func (s *spool) recordError(err error) {
+func (s *Spool) recordError(err error) {
 	s.failure = err
 	if err != nil {
-		s.close()
+		s.Close()
 	}
 }
 
-// close removes the spool's files. A local copy has taken the data file away before.
-func (s *spool) close() {
+// Close removes the spool's files. A local copy has taken the data file away before.
+func (s *Spool) Close() {
 	if s.journal != nil {
 		os.Remove(getDataPath(s.journal))
 		os.Remove(s.journal.Name())
@@ -177,7 +192,7 @@ func (s *spool) close() {
 	}
 }
 
-func (s *spool) closeFiles() {
+func (s *Spool) closeFiles() {
 	s.journal.Close()
 	// Freeing the pages of a large file would delay the application's close.
 	go s.data.Close()

@@ -1,4 +1,4 @@
-package mount
+package mountpoint
 
 import (
 	"errors"
@@ -32,7 +32,7 @@ func replaceDisconnectedMount(directory string, options *fuse.MountOptions) (dev
 		return 0, err
 	}
 	if err = mountBeneath(directory, device, options); err == nil {
-		err = detachMount(directory)
+		err = Detach(directory)
 	}
 	if err != nil {
 		return 0, errors.Join(err, unix.Close(device))
@@ -90,9 +90,9 @@ func mountBeneath(directory string, device int, options *fuse.MountOptions) erro
 		}
 	}
 	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
-	if slices.Contains(options.Options, readOnlyFlag) {
+	if slices.Contains(options.Options, ReadOnlyFlag) {
 		attributes |= unix.MOUNT_ATTR_RDONLY
-		if err := unix.FsconfigSetFlag(configuration, readOnlyFlag); err != nil {
+		if err := unix.FsconfigSetFlag(configuration, ReadOnlyFlag); err != nil {
 			return os.NewSyscallError("fsconfig", err)
 		}
 	}

@@ -1,17 +1,13 @@
-package mount
+package spool
 
 import (
 	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 )
@@ -22,15 +18,12 @@ const (
 	patchDataName   = "writes"
 )
 
-// saveLocalCopy keeps the writes of n's draft, which the cluster could not store. It requires n's mutex.
-func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
-	d := n.draft
-	_, name := p.inodes.getLocation(n)
-	savedPath, err := d.spool.saveCopy(name)
-	logLocalCopy(p.logger.With("path", p.inodes.getPath(n), "cause", cause), savedPath, err)
-	if err == nil && p.IsUnmounting() {
-		// The journal remains, so the next mount uploads the copy.
-		d.spool.closeFiles()
+// KeepCopy turns the spool into a local copy of the file name, and logs where that is. If isUploadDue, the journal
+// remains, so that the next mount uploads the copy.
+func (s *Spool) KeepCopy(name string, isUploadDue bool, logger *slog.Logger) {
+	savedPath, err := s.saveCopy(name)
+	if logLocalCopy(logger, savedPath, err); err == nil && isUploadDue {
+		s.closeFiles()
 	}
 }
 
@@ -44,7 +37,7 @@ func logLocalCopy(logger *slog.Logger, savedPath string, err error) {
 
 // saveCopy makes the spool durable in a new private directory. It returns the path of the whole file or, if part of the
 // content is the base's, of a script that repeats the changes.
-func (s *spool) saveCopy(name string) (string, error) {
+func (s *Spool) saveCopy(name string) (string, error) {
 	if s.failure != nil {
 		return "", s.failure
 	}
@@ -105,20 +98,4 @@ func (c *spoolContent) writePatchScript(output io.Writer) error {
 	}
 	fmt.Fprint(script, patchScriptEpilogue)
 	return script.Flush()
-}
-
-// resolveRecoveryDirectory returns the absolute path of options.RecoveryDirectory, after checking it.
-func resolveRecoveryDirectory(options Options) (string, error) {
-	if options.RecoveryDirectory == "" {
-		return "", nil
-	}
-	mountPoint, mountError := resolveLocalPath(options.Directory)
-	directory, err := resolveLocalPath(options.RecoveryDirectory)
-	if err := cmp.Or(mountError, err); err != nil {
-		return "", err
-	}
-	if strings.HasPrefix(directory+"/", mountPoint+"/") {
-		return "", fmt.Errorf("%q is under the mount point", directory)
-	}
-	return directory, unix.Access(directory+"/", unix.W_OK|unix.X_OK)
 }

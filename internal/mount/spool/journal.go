@@ -1,4 +1,4 @@
-package mount
+package spool
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 	"os"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/mount/byterange"
 )
 
 // journalHeader says where a spool's content belongs, and which version it changes.
@@ -28,7 +29,7 @@ type journalRecord struct {
 	DataPath string `json:"data_path,omitempty"`
 }
 
-func (s *spool) addRecord(record journalRecord) error {
+func (s *Spool) addRecord(record journalRecord) error {
 	return json.NewEncoder(s.journal).Encode(record)
 }
 
@@ -54,7 +55,7 @@ func readJournal(journal *os.File) (*spoolContent, error) {
 		}
 		content.dataPath = cmp.Or(record.DataPath, content.dataPath)
 		if record.Write != nil {
-			content.ranges = appendRange(content.ranges, *record.Write)
+			content.ranges = byterange.Append(content.ranges, *record.Write)
 		}
 	}
 	data, err := os.Stat(content.dataPath)
@@ -63,13 +64,4 @@ func readJournal(journal *os.File) (*spoolContent, error) {
 	}
 	content.size = max(content.baseSize, data.Size())
 	return content, nil
-}
-
-// appendRange extends the last of ranges if added continues it.
-func appendRange(ranges []cowstore.Range, added cowstore.Range) []cowstore.Range {
-	if last := len(ranges) - 1; last >= 0 && ranges[last].Offset+ranges[last].Length == added.Offset {
-		ranges[last].Length += added.Length
-		return ranges
-	}
-	return append(ranges, added)
 }

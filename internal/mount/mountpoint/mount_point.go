@@ -1,4 +1,5 @@
-package mount
+// Package mountpoint attaches a FUSE server to a local directory without hiding its entries, and detaches it.
+package mountpoint
 
 import (
 	"errors"
@@ -15,10 +16,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// ReadOnlyFlag is the element of fuse.MountOptions.Options that makes a mount read-only.
+const ReadOnlyFlag = "ro"
+
 var errMountInProgress = errors.New("another process is mounting it")
 
-// resolveLocalPath returns an absolute path without symbolic links. It also accepts a disconnected mount.
-func resolveLocalPath(path string) (string, error) {
+// ResolvePath returns an absolute path without symbolic links. It also accepts a disconnected mount.
+func ResolvePath(path string) (string, error) {
 	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
 	if err != nil {
 		return "", &os.PathError{Op: "open", Path: path, Err: err}
@@ -27,8 +31,8 @@ func resolveLocalPath(path string) (string, error) {
 	return os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
 }
 
-// attachMount mounts handlers on directory. Calls wait until the result serves them.
-func attachMount(
+// Attach mounts handlers on directory. Calls wait until the result serves them.
+func Attach(
 	handlers fuse.RawFileSystem, options *fuse.MountOptions, directory string, logger *slog.Logger,
 ) (*fuse.Server, error) {
 	if isDisconnected(directory) {
@@ -69,7 +73,7 @@ func isDisconnected(directory string) bool {
 // permits entries: programs that retry their calls create them at once, and would continue on the local disk.
 func reserveMountPoint(directory string, isRemount bool) (*os.File, error) {
 	if isDisconnected(directory) {
-		if err := detachMount(directory); err != nil {
+		if err := Detach(directory); err != nil {
 			return nil, err
 		}
 		return reserveMountPoint(directory, true)
@@ -131,23 +135,23 @@ func logHiddenEntries(logger *slog.Logger, reserved *os.File) {
 	}
 }
 
-// detachOwnMount leaves directory alone if the mount with st_dev device is no longer there: after a lazy unmount,
+// DetachOwn leaves directory alone if the mount with st_dev device is no longer there: after a lazy unmount,
 // another process may have mounted it.
-func detachOwnMount(directory string, device uint64) error {
+func DetachOwn(directory string, device uint64) error {
 	isMounted := func() bool {
 		identity, _ := process.IdentifyFile(directory)
 		return identity.Device == device
 	}
 	if isMounted() {
-		if err := detachMount(directory); isMounted() {
+		if err := Detach(directory); isMounted() {
 			return err
 		}
 	}
 	return nil
 }
 
-// detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.
-func detachMount(directory string) error {
+// Detach unmounts directory even if it is in use, which fuse.Server.Unmount cannot.
+func Detach(directory string) error {
 	if output, err := exec.Command("fusermount3", "-u", "-z", "--", directory).CombinedOutput(); err != nil {
 		return fmt.Errorf("unmount %q: %w: %s", directory, err, output)
 	}

@@ -1,4 +1,4 @@
-package mount
+package spool
 
 import (
 	"context"
@@ -18,11 +18,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/filename"
 )
 
+const copyBufferSize = 1 << 20
+
 // maxRecoveryDelay is how long mounting waits for the recovery, so that small files are there from the start.
 const maxRecoveryDelay = 2 * time.Second
 
-// startRecovery recovers the spools that this user's earlier mounts have left. The result is closed when it is done.
-func (d *spoolDirectory) startRecovery(
+// StartRecovery recovers the spools that this user's earlier mounts have left. The result is closed when it is done.
+func (d *Directory) StartRecovery(
 	ctx context.Context, client *cowstore.Client, logger *slog.Logger,
 ) <-chan struct{} {
 	done := make(chan struct{})
@@ -46,7 +48,7 @@ func (d *spoolDirectory) startRecovery(
 }
 
 // recoverSpool turns a spool whose mount has ended into a local copy, and uploads that under a recovery name.
-func (d *spoolDirectory) recoverSpool(
+func (d *Directory) recoverSpool(
 	ctx context.Context, client *cowstore.Client, logger *slog.Logger, journalPath string,
 ) error {
 	s := d.claimSpool(journalPath)
@@ -91,14 +93,14 @@ func (d *spoolDirectory) recoverSpool(
 }
 
 // claimSpool returns nil if the journal is another user's, or its mount is running. An empty one may not be locked yet.
-func (d *spoolDirectory) claimSpool(journalPath string) *spool {
+func (d *Directory) claimSpool(journalPath string) *Spool {
 	journal, err := openOwnFile(journalPath)
 	if err != nil {
 		return nil
 	}
 	if unix.Flock(int(journal.Fd()), unix.LOCK_EX|unix.LOCK_NB) == nil {
 		if size, _ := journal.Seek(0, io.SeekEnd); size > 0 && d.slots.TryAcquire(1) {
-			return &spool{directory: d, journal: journal}
+			return &Spool{directory: d, journal: journal}
 		}
 	}
 	journal.Close()
@@ -134,7 +136,7 @@ func (c *spoolContent) writeFile(
 	if err == nil {
 		err = errors.Join(file.Truncate(c.baseSize), file.Truncate(c.size))
 	}
-	buffer := make([]byte, maxRequestSize)
+	buffer := make([]byte, copyBufferSize)
 	for ; len(ranges) > 0 && err == nil; ranges = ranges[1:] {
 		offset, length := ranges[0].Offset, ranges[0].Length
 		_, err = io.CopyBuffer(io.NewOffsetWriter(file, offset), io.NewSectionReader(data, offset, length), buffer)

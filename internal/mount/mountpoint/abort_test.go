@@ -1,4 +1,4 @@
-package mount
+package mountpoint
 
 import (
 	"os/exec"

@@ -1,4 +1,4 @@
-package mount
+package mountpoint
 
 import (
 	"fmt"
@@ -17,8 +17,8 @@ import (
 // which still needs the connection.
 const abortScript = `trap 'echo 1; exit' USR1; trap '' HUP INT TERM; read -r line; exit 0`
 
-// abortConnectionAtExit runs that child for the mount with st_dev device, until unmounted is closed.
-func abortConnectionAtExit(device uint64, unmounted <-chan struct{}) error {
+// AbortConnectionAtExit runs that child for the mount with st_dev device, until unmounted is closed.
+func AbortConnectionAtExit(device uint64, unmounted <-chan struct{}) error {
 	abortFile, err := openAbortFile(device)
 	if err != nil {
 		return err
