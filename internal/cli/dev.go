@@ -90,7 +90,7 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.CatalogCount, "catalogs", 3, "number of catalog replicas")
 	command.Flags().IntVar(&options.BlockServerCount, "block-servers", 6, "number of block servers")
-	command.Flags().IntVar(&options.ProxyCount, "proxies", 0, "number of proxies")
+	command.Flags().IntVar(&options.ProxyCount, "proxies", 2, "number of proxies")
 	command.Flags().Var((*sizeFlag)(&options.Capacity), "capacity", "limit on each store's allocated bytes")
 	command.Flags().IntVar(&options.StoreCount, "stores", 0, "number of stores of each block server (default 1)")
 	command.Flags().BoolVar(&options.HasHardDisks, "hard-disks", false,

@@ -21,12 +21,13 @@ const (
 	logTailSize = 2 << 10
 )
 
-// NewOptions describes 3 catalog replicas and 6 block servers with timers of seconds. Each NAME=VALUE of assignments
-// overrides one setting.
+// NewOptions describes 3 catalog replicas, 6 block servers and 2 proxies with timers of seconds. Each NAME=VALUE of
+// assignments overrides one setting.
 func NewOptions(assignments ...string) devcluster.Options {
 	return devcluster.Options{
 		CatalogCount:     3,
 		BlockServerCount: 6,
+		ProxyCount:       2,
 		Settings: append([]string{
 			"block_size=64KiB", "epoch_interval=100ms", "lease_ttl=20s", "retention=0",
 			"grace_period=1s", "cycle_interval=2s", "repair_delay=30s",

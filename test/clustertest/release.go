@@ -18,6 +18,7 @@ import (
 // CreateWithRelease creates a stopped cluster in directory, with the credentials and the nodes of executable's `init`.
 // This process reserves the addresses, so that no other test takes a stopped node's port. `dev up` would not.
 func CreateWithRelease(t testing.TB, executable, directory string, options devcluster.Options) {
+	options.ProxyCount = 0 // They need feature level 3.
 	_, err := devcluster.Create(directory, Executable, options)
 	require.NoError(t, err)
 	cluster, err := devcluster.Open(directory, executable)
