@@ -1,0 +1,6 @@
+# The catalog alone, behind proxies
+
+**The question,** written before the cluster was started: with proxies, credit windows and paced consensus, does the catalog serve
+6,000 commits and 40,000 lookups a second from 10,000 clients within the latency limits, through a killed and a paused leader, lost proxies and four times the load?
+What saturates first? The [baseline](full-size-baseline.md) failed on each catalog host's packet rate and on round trips between hosts, which processes on one machine
+do not have. The smallest cluster that shows them is the baseline's second one, of 160 cores, for about 10 minutes.
