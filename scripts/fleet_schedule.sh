@@ -21,6 +21,8 @@ run_schedule() {
     fi
     ((start_time += seconds))
   done
+  # The samples must cover the last phase.
+  sleep_until $((start_time + 1))
 }
 
 # run_fault PHASE_NAME END_TIME

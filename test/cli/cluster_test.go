@@ -88,7 +88,7 @@ func TestDevLifecycle(t *testing.T) {
 	cluster.MustFail(t, exitRefused, "status", "--timeout", "200ms")
 
 	cluster.MustRun(t, "dev", "up", "--dir", directory)
-	require.Len(t, listNodes(), 7)
+	require.Len(t, listNodes(), 9)
 	requireContent(t, cluster, []byte("kept"), "/file")
 }
 

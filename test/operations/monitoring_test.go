@@ -145,7 +145,7 @@ func TestDashboardAndRulesOnARealPrometheus(t *testing.T) {
 	for query, expected := range map[string]int{
 		`sum(cowstore_commits_total{outcome="committed"})`: len(f.contents),
 		`count(cowstore_cluster_healthy)`:                  1,
-		`sum(cowstore_cluster_node_up)`:                    6,
+		`sum(cowstore_cluster_node_up)`:                    8,
 	} {
 		waitUntil(t, fmt.Sprint(query, " is ", expected), func() bool {
 			return slices.Equal(queryPrometheus(t, address, query), []string{fmt.Sprint(expected)})
@@ -153,7 +153,7 @@ func TestDashboardAndRulesOnARealPrometheus(t *testing.T) {
 	}
 
 	documentedNames := metricNamePattern.FindAllString(readText(t, repositoryRoot+"/docs/operations/monitoring.md"), -1)
-	for _, target := range append(f.listNodes(catalogRole), f.listNodes(blockServerRole)[0]) {
+	for _, target := range append(f.listNodes(catalogRole), f.listNodes(blockServerRole)[0], f.listNodes("proxy")[0]) {
 		_, scraped := fetchURL(target.MetricsAddress, "/metrics")
 		lint := exec.Command("promtool", "check", "metrics")
 		lint.Stdin = strings.NewReader(scraped)
