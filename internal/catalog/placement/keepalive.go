@@ -8,11 +8,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// Summaries wait for the next of barriersPerInterval points in time, and share its read barrier. One for each would be
+// most of an idle leader's work.
+const barriersPerInterval = 10
+
 // handleKeepaliveSummary answers after a read barrier, because a server takes the answer as contact (R5).
 func (s *Service) handleKeepaliveSummary(
 	ctx context.Context, summary *protocol.KeepaliveSummary,
 ) (*protocol.KeepaliveSummaryResponse, error) {
 	arrivalTime := s.options.Scheduler.Now()
+	if period := time.Duration(s.barrierPeriod.Load()); period > 0 {
+		s.options.Scheduler.Wait(ctx, nil, period-arrivalTime%period)
+	}
 	response := &protocol.KeepaliveSummaryResponse{}
 	return response, s.readMap(ctx, func(reader state.Reader) error {
 		if s.detector.isLeading {
@@ -32,6 +39,7 @@ func (s *Service) handleKeepaliveSummary(
 			response.Answers = append(response.Answers, answer)
 		}
 		response.HeartbeatInterval = int64(view.interval)
+		s.barrierPeriod.Store(int64(view.interval / barriersPerInterval))
 		if summary.HealthVersion != nil && *summary.HealthVersion != view.version {
 			response.Health = &protocol.ServerHealth{
 				Version: view.version, DownAddresses: view.downAddresses, DownStores: view.downStores,

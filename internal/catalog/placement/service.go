@@ -65,6 +65,8 @@ type Service struct {
 	contacts   sync.Map
 	routeView  atomic.Pointer[routeView]
 	routeTable routeTableCache
+	// barrierPeriod is a time.Duration, and 0 before the first keepalive summary.
+	barrierPeriod atomic.Int64
 
 	mutex      sync.Mutex
 	clusterMap *clusterMap
