@@ -21,6 +21,9 @@ func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
 	var level atomic.Uint32
 	var mux rpc.Mux
 	rpc.Handle(&mux, echoMethod, func(context.Context, *protocol.Empty) (*protocol.Hello, error) { return nil, nil })
+	rpc.Handle(&mux, protocol.GetSettings,
+		func(context.Context, *protocol.Empty) (*protocol.Settings, error) { return nil, nil })
+	method := echoMethod.ID
 	listener, server := listen(t), NewServer(&mux, ServerOptions{
 		ClusterID: "test", Logger: slog.New(slog.DiscardHandler),
 		GetLevel: func() feature.Level { return feature.Decode(level.Load()) },
@@ -36,7 +39,7 @@ func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
 	}
 	hello := encodeHello("v0.3.0+0c21937c", feature.Level2)
 	exchangeFrame := func(client *stream, kind frameKind, body []byte) error {
-		header := frameHeader{kind: kind, method: echoMethod.ID, timeout: time.Minute}
+		header := frameHeader{kind: kind, method: method, timeout: time.Minute}
 		require.NoError(t, client.sendFrame(t.Context(), header, body, nil))
 		_, reply, err := client.readResponse()
 		require.NoError(t, err)
@@ -62,4 +65,6 @@ func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
 		require.ErrorContains(t, err, `"artist" at 127.0.0.1 runs cowstore v0.3.0`)
 	}
+	method = protocol.GetSettings.ID
+	require.NoError(t, exchangeFrame(opened, kindRequest, nil))
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
@@ -259,8 +260,9 @@ func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.M
 	if err != nil {
 		return rpc.Message{}, err
 	}
-	// The level may have risen since the handshake.
-	if err := s.checkCallerLevel(ctx); err != nil {
+	// The level may have risen since the handshake. After such a refusal, v0.3.0 calls GetSettings, and if that is
+	// refused too, reports that the node is no catalog replica.
+	if err := s.checkCallerLevel(ctx); err != nil && header.method != protocol.GetSettings.ID {
 		return rpc.Message{}, err
 	}
 	return s.mux.Dispatch(ctx, header.method, body, payload)
