@@ -155,6 +155,9 @@ func (c *cluster) startReplica(address string) {
 		})
 		return list, nil
 	})
+	rpc.Handle(&replica.mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) {
+		return nil, nil
+	})
 	credits.NewService(sched.System).RegisterHandlers(&replica.mux)
 	hub := watch.NewHub(sched.System, watch.DefaultInterval, func(
 		_ context.Context, topic *protocol.TopicDescriptor,
@@ -202,10 +205,16 @@ func (c *cluster) startProxy(name string) {
 
 // newClient returns a client that has saved the present proxies.
 func (c *cluster) newClient(userName string) *catalogclient.Client {
-	client := catalogclient.New(
-		sched.System, &caller{c, rpc.Peer{Name: userName}, c.t.Context()}, replicaAddresses, clientTimeout)
 	var proxies []*protocol.Proxy
 	c.update(func() { proxies = c.proxies })
+	return c.newClientWith(userName, proxies, clientTimeout)
+}
+
+func (c *cluster) newClientWith(
+	userName string, proxies []*protocol.Proxy, timeout time.Duration,
+) *catalogclient.Client {
+	client := catalogclient.New(
+		sched.System, &caller{c, rpc.Peer{Name: userName}, c.t.Context()}, replicaAddresses, timeout)
 	client.UseProxies(proxies)
 	go client.FollowMembership(c.t.Context(), time.Minute)
 	return client

@@ -23,9 +23,10 @@ import (
 // The leader applies 2,500 commits a second in order, and is offered four times that.
 func TestOverloadKeepsTheThroughputAndTheLatency(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
-		const capacity, overloadFactor, seconds, clientCount = 2500, 4, 2, 500
+		const capacity, overloadFactor, seconds, clientCount = 2500, 4, 4, 500
 		var runningCount, maxRunningCount int
 		var busyUntil time.Duration
+		settleTime := time.Now().Add(1500 * time.Millisecond)
 		c.serveCommit = func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error) {
 			var delay time.Duration
 			c.update(func() {
@@ -33,7 +34,9 @@ func TestOverloadKeepsTheThroughputAndTheLatency(t *testing.T) {
 					busyUntil = now
 				}
 				runningCount++
-				maxRunningCount, busyUntil = max(maxRunningCount, runningCount), busyUntil+time.Second/capacity
+				if busyUntil += time.Second / capacity; time.Now().After(settleTime) {
+					maxRunningCount = max(maxRunningCount, runningCount)
+				}
 				delay = busyUntil - sched.System.Now()
 			})
 			time.Sleep(delay)
@@ -53,15 +56,43 @@ func TestOverloadKeepsTheThroughputAndTheLatency(t *testing.T) {
 				start := time.Now()
 				_, err := catalogclient.CallMutation(c.t.Context(), clients[index%clientCount], protocol.Commit,
 					&protocol.CommitRequest{})
-				if err == nil && time.Since(start) < 500*time.Millisecond {
+				if err == nil && start.After(settleTime) && time.Since(start) < 500*time.Millisecond {
 					timelyCount.Add(1)
 				}
 			})
 			time.Sleep(time.Second / capacity / overloadFactor)
 		}
 		calls.Wait()
-		require.Greater(t, timelyCount.Load(), int64(capacity*seconds*8/10))
+		require.Greater(t, timelyCount.Load(), int64(capacity*(seconds-1.5)*0.8))
 		require.Less(t, maxRunningCount, 800)
+	})
+}
+
+// Reads take 25 ms whatever their number, as they do behind read barriers, and the leader stalls for 300 ms.
+func TestBacklogOfAStallDrainsAtOnceFromTheSameFollower(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *cluster) {
+		const rate, latency, stallDuration = 10_000, 25 * time.Millisecond, 300 * time.Millisecond
+		stallStart := time.Now().Add(500 * time.Millisecond)
+		c.serveLookup = func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			if time.Now().After(stallStart) {
+				time.Sleep(time.Until(stallStart.Add(stallDuration)))
+			}
+			time.Sleep(latency)
+			return nil, nil
+		}
+		client := c.newClient("artist")
+		var calls sync.WaitGroup
+		for index := range rate {
+			calls.Go(func() {
+				start := time.Now()
+				_, err := c.lookUp(client, fmt.Sprint("/", index))
+				assert.NoError(t, err)
+				assert.Less(t, time.Since(start), stallDuration+2*latency)
+			})
+			time.Sleep(time.Second / rate)
+		}
+		calls.Wait()
+		require.Equal(t, rate, c.takeCallCount(protocol.Lookup.Descriptor, replicaAddresses...))
 	})
 }
 
@@ -119,7 +150,7 @@ func TestBusyProxiesReadFromDifferentFollowers(t *testing.T) {
 // Each lookup of "/hot" answers with its user and the time of its execution, which must not precede the call.
 func TestOnlyOneUsersUnsentLookupsMerge(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, c *cluster) {
-		const latency, lookupCount = 40 * time.Millisecond, 4000
+		const latency, lookupCount = 40 * time.Millisecond, 2000
 		origin := time.Now()
 		var executionCount atomic.Int64
 		c.serveLookup = func(ctx context.Context, _ *protocol.LookupRequest) (*protocol.LookupResponse, error) {

@@ -257,6 +257,20 @@ func TestClientWorksWithoutProxiesUntilOneReturns(t *testing.T) {
 	}
 }
 
+func TestNewClientsNeedLittleTimeWhileEveryProxyIsSilent(t *testing.T) {
+	runCluster(t, 2, func(t *testing.T, c *cluster) {
+		saved := c.newClient("artist").ListProxies()
+		c.cutLinks(func(_, destination string) bool { return strings.HasPrefix(destination, "proxy") })
+		for _, maxDelay := range []time.Duration{600 * time.Millisecond, 10 * time.Millisecond, 10 * time.Millisecond} {
+			client, start := c.newClientWith("artist", saved, 2*time.Second), time.Now()
+			require.NoError(t, c.commit(client, 1))
+			require.Less(t, time.Since(start), maxDelay)
+			time.Sleep(10 * time.Second)
+			saved = client.ListProxies()
+		}
+	})
+}
+
 func TestIdleClientsCostTheCatalogNothingAndLearnOfANewProxy(t *testing.T) {
 	runCluster(t, 2, func(t *testing.T, c *cluster) {
 		const clientCount = 900

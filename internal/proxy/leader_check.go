@@ -30,18 +30,18 @@ func newLeaderCheck(scheduler sched.Scheduler, catalog *catalogclient.Client) *l
 	return &leaderCheck{scheduler: scheduler, catalog: catalog, requested: sched.NewSignal()}
 }
 
-func (c *leaderCheck) serveProbe(context.Context, *protocol.Empty) (*protocol.ProxyHealth, error) {
+func (c *leaderCheck) serveProbe(_ context.Context, probe *protocol.ProxyProbe) (*protocol.ProxyHealth, error) {
 	lastResponse, now := c.catalog.GetLastLeaderResponse(), c.scheduler.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.isRunning {
-		return &protocol.ProxyHealth{LeaderSilence: int64(now - c.startTime)}, nil
+		return &protocol.ProxyHealth{LeaderSilence: int64(now - c.startTime), Padding: probe.Padding}, nil
 	}
 	if now-lastResponse > maxResponseAge {
 		c.isRunning, c.startTime = true, now
 		c.requested.Notify()
 	}
-	return &protocol.ProxyHealth{}, nil
+	return &protocol.ProxyHealth{Padding: probe.Padding}, nil
 }
 
 func (c *leaderCheck) run(ctx context.Context) {

@@ -17,8 +17,12 @@ import (
 const (
 	// flushIntervalPerStream bounds the writes of all proxies together, and the replica's own to them, to 20,000 a second.
 	flushIntervalPerStream = 50 * time.Microsecond
+	// Requests that take long anyway share packets for their latency over flushLatencyDivisor, up to maxBatchDelay. That
+	// spares the proxies, which have few streams.
+	flushLatencyDivisor = 8
+	maxBatchDelay       = time.Millisecond
 	// A proxy shares a lane until it has sent nothing in it for streamIdleTimeout.
-	streamIdleTimeout = 2 * time.Second
+	streamIdleTimeout = time.Second
 	// maxPollTime bounds AwaitCredits.
 	maxPollTime = time.Second
 	// A window is sent again once it has changed by more than its share divided by changeDivisor.
@@ -35,6 +39,8 @@ type Service struct {
 	// streams has the proxies by name.
 	streams map[string]*stream
 	lanes   [protocol.LaneCount]lane
+	// batchDelay follows the latency of the last period.
+	batchDelay time.Duration
 	// updateTime is when the shares were last computed.
 	updateTime time.Duration
 }
@@ -75,7 +81,7 @@ func (s *Service) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Hand
 			return next(ctx, body, payload)
 		}
 		request := &request{service: s, proxyName: proxy.Name, lane: laneIndex, cost: cost}
-		defer request.finish()
+		defer request.finish(s.scheduler.Now())
 		return next(flow.WithSuspendObserver(ctx, request.suspend), body, payload)
 	}
 }
@@ -101,7 +107,7 @@ func (r *request) suspend() {
 	}
 }
 
-func (r *request) finish() {
+func (r *request) finish(start time.Duration) {
 	s, now := r.service, r.service.scheduler.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -112,10 +118,13 @@ func (r *request) finish() {
 		s.computeShares(now)
 		source.changed.Notify()
 	}
-	if r.isSuspended {
+	period := &s.lanes[r.lane].period
+	if period.cost += r.cost; r.isSuspended {
 		source.suspendedCosts[r.lane] -= r.cost
+	} else {
+		period.timedCount++
+		period.latencySum += now - start
 	}
-	s.lanes[r.lane].finishedCost += r.cost
 	s.updateShares(now)
 }
 
@@ -135,9 +144,13 @@ func (s *Service) getStream(proxyName string) *stream {
 // updateShares requires the mutex.
 func (s *Service) updateShares(now time.Duration) {
 	if elapsed := now - s.updateTime; elapsed >= measurementPeriod {
+		var total usage
 		for index := range s.lanes {
+			total.timedCount += s.lanes[index].period.timedCount
+			total.latencySum += s.lanes[index].period.latencySum
 			s.lanes[index].endPeriod(elapsed)
 		}
+		s.batchDelay = min(total.getMeanLatency()/flushLatencyDivisor, maxBatchDelay)
 		s.updateTime = now
 		s.computeShares(now)
 	}
@@ -161,7 +174,7 @@ func (s *Service) computeShares(now time.Duration) {
 	for index := range s.lanes {
 		s.lanes[index].computeShare(streamCounts[index])
 	}
-	s.flushInterval.Store(activeCount * int64(flushIntervalPerStream))
+	s.flushInterval.Store(max(activeCount*int64(flushIntervalPerStream), int64(s.batchDelay)))
 }
 
 func (s *Service) awaitCredits(ctx context.Context, known *protocol.CreditWindows) (*protocol.CreditWindows, error) {
@@ -184,7 +197,8 @@ func (s *Service) computeWindows(
 	s.updateShares(now)
 	source := s.getStream(proxyName)
 	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load()}
-	hasChanged = len(known.Sizes) < len(s.lanes) || windows.FlushInterval != known.FlushInterval
+	hasChanged = len(known.Sizes) < len(s.lanes) ||
+		differsBy(windows.FlushInterval, known.FlushInterval, int64(maxBatchDelay)/changeDivisor)
 	for index, lane := range s.lanes {
 		share := lane.share
 		if now >= source.idleTimes[index] {
@@ -193,7 +207,9 @@ func (s *Service) computeWindows(
 		}
 		size := share + source.suspendedCosts[index]
 		windows.Sizes = append(windows.Sizes, size)
-		hasChanged = hasChanged || max(size-known.Sizes[index], known.Sizes[index]-size) > share/changeDivisor
+		hasChanged = hasChanged || differsBy(size, known.Sizes[index], share/changeDivisor)
 	}
 	return windows, hasChanged, source.changed
 }
+
+func differsBy(left, right, tolerance int64) bool { return max(left-right, right-left) > tolerance }

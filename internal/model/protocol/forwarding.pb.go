@@ -307,17 +307,63 @@ func (x *CreditWindows) GetFlushInterval() int64 {
 	return 0
 }
 
+type ProxyProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response repeats it, so that a path that loses full packets fails the probe.
+	Padding       []byte `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProxyProbe) Reset() {
+	*x = ProxyProbe{}
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProxyProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProxyProbe) ProtoMessage() {}
+
+func (x *ProxyProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProxyProbe.ProtoReflect.Descriptor instead.
+func (*ProxyProbe) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_forwarding_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ProxyProbe) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 type ProxyHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds for which the proxy has tried in vain to reach the catalog leader.
-	LeaderSilence int64 `protobuf:"varint,1,opt,name=leader_silence,json=leaderSilence,proto3" json:"leader_silence,omitempty"`
+	LeaderSilence int64  `protobuf:"varint,1,opt,name=leader_silence,json=leaderSilence,proto3" json:"leader_silence,omitempty"`
+	Padding       []byte `protobuf:"bytes,2,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProxyHealth) Reset() {
 	*x = ProxyHealth{}
-	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +375,7 @@ func (x *ProxyHealth) String() string {
 func (*ProxyHealth) ProtoMessage() {}
 
 func (x *ProxyHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +388,7 @@ func (x *ProxyHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProxyHealth.ProtoReflect.Descriptor instead.
 func (*ProxyHealth) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_forwarding_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_forwarding_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ProxyHealth) GetLeaderSilence() int64 {
@@ -350,6 +396,13 @@ func (x *ProxyHealth) GetLeaderSilence() int64 {
 		return x.LeaderSilence
 	}
 	return 0
+}
+
+func (x *ProxyHealth) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 var File_internal_model_protocol_forwarding_proto protoreflect.FileDescriptor
@@ -374,9 +427,13 @@ const file_internal_model_protocol_forwarding_proto_rawDesc = "" +
 	"\x16identities_fingerprint\x18\x02 \x01(\x06R\x15identitiesFingerprint\"L\n" +
 	"\rCreditWindows\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x03R\x05sizes\x12%\n" +
-	"\x0eflush_interval\x18\x02 \x01(\x03R\rflushInterval\"4\n" +
+	"\x0eflush_interval\x18\x02 \x01(\x03R\rflushInterval\"&\n" +
+	"\n" +
+	"ProxyProbe\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"N\n" +
 	"\vProxyHealth\x12%\n" +
-	"\x0eleader_silence\x18\x01 \x01(\x03R\rleaderSilenceB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0eleader_silence\x18\x01 \x01(\x03R\rleaderSilence\x12\x18\n" +
+	"\apadding\x18\x02 \x01(\fR\apaddingB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_forwarding_proto_rawDescOnce sync.Once
@@ -390,18 +447,19 @@ func file_internal_model_protocol_forwarding_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_forwarding_proto_rawDescData
 }
 
-var file_internal_model_protocol_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_model_protocol_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_model_protocol_forwarding_proto_goTypes = []any{
 	(*WatchRequest)(nil),      // 0: cowstore.WatchRequest
 	(*WatchResponse)(nil),     // 1: cowstore.WatchResponse
 	(*Membership)(nil),        // 2: cowstore.Membership
 	(*RevocationVersion)(nil), // 3: cowstore.RevocationVersion
 	(*CreditWindows)(nil),     // 4: cowstore.CreditWindows
-	(*ProxyHealth)(nil),       // 5: cowstore.ProxyHealth
-	(*Proxy)(nil),             // 6: cowstore.Proxy
+	(*ProxyProbe)(nil),        // 5: cowstore.ProxyProbe
+	(*ProxyHealth)(nil),       // 6: cowstore.ProxyHealth
+	(*Proxy)(nil),             // 7: cowstore.Proxy
 }
 var file_internal_model_protocol_forwarding_proto_depIdxs = []int32{
-	6, // 0: cowstore.Membership.proxies:type_name -> cowstore.Proxy
+	7, // 0: cowstore.Membership.proxies:type_name -> cowstore.Proxy
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -421,7 +479,7 @@ func file_internal_model_protocol_forwarding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_forwarding_proto_rawDesc), len(file_internal_model_protocol_forwarding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

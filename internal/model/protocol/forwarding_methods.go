@@ -14,7 +14,7 @@ var (
 	// AwaitCredits answers once the caller's windows at a catalog replica differ enough from those of the request.
 	AwaitCredits = rpc.NewMethod[CreditWindows, CreditWindows](301, "AwaitCredits", rpc.RoleServer, rpc.KindProxy)
 	// ProbeProxy is answered by a proxy at once.
-	ProbeProxy = rpc.NewMethod[Empty, ProxyHealth](302, "ProbeProxy", rpc.RoleUser, rpc.AllKinds...)
+	ProbeProxy = rpc.NewMethod[ProxyProbe, ProxyHealth](302, "ProbeProxy", rpc.RoleUser, rpc.AllKinds...)
 )
 
 // TopicOption modifies a Topic.

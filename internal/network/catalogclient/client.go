@@ -48,12 +48,12 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	replicas.setAddresses(addresses)
 	c := &Client{
 		scheduler: scheduler, caller: caller, timeout: timeout, replicas: replicas,
-		leader: newLeaderTracker(scheduler, caller, replicas), followers: newFollowerSelector(scheduler, replicas),
+		leader: newLeaderTracker(scheduler, caller, replicas), followers: newFollowerSelector(scheduler, caller, replicas),
 		retries: retry.NewBudget(scheduler), membershipChanged: sched.NewSignal(),
 	}
 	prober := &proxyProber{scheduler: scheduler, caller: caller, probeLeader: c.probeLeader}
 	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
-	c.proxies = newProxySelector(scheduler, prober)
+	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged)
 	return c
 }
 

@@ -1,13 +1,16 @@
 package catalogclient
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
@@ -15,40 +18,50 @@ const (
 	followerTryCount = 2
 	// leaderFallbackDelay is how long reachable followers may fail before a read goes to the leader.
 	leaderFallbackDelay = 3 * time.Second
-	// A follower is abandoned after a silence of followerTimeoutFactor times the mean latency, within these bounds.
-	minimumFollowerTimeout = 60 * time.Millisecond
+	// A follower is abandoned if it has answered nothing for followerTimeoutFactor times the mean latency, within these
+	// bounds. It is pinged halfway. If it answers that, it waits for the leader as all others do, and has maxBarrierWait.
+	minimumFollowerTimeout = 40 * time.Millisecond
 	maximumFollowerTimeout = time.Second
 	followerTimeoutFactor  = 4
-	// followerFailureLifetime is how long a follower that has failed gets no reads, while another has not failed.
-	followerFailureLifetime = 10 * time.Second
+	maxBarrierWait         = 400 * time.Millisecond
 	// diversionDuration is how long reads go to followers after the last sign that they are a load for the leader.
 	diversionDuration = time.Minute
 )
+
+// exclusionBackoff is how long a follower gets no reads after each failure in a row, while another has not failed.
+var exclusionBackoff = sched.Backoff{Initial: 2 * time.Second, Limit: 30 * time.Second}
+
+// exclusion is the state of a follower that has answered nothing since its failure.
+type exclusion struct {
+	failureCount int
+	start, end   time.Duration
+}
 
 // followerSelector has the follower for all reads, so that they need one connection and share its read barriers. The
 // address is empty if there is no follower.
 type followerSelector struct {
 	endpoint
+	caller   rpc.Caller
 	replicas *addressList
 
 	// rank selects among the followers. It is random, unless the client is a proxy.
 	rank uint64
-	// failureTimes has the last failure of each follower. The address is selected again at reviewTime.
-	failureTimes map[string]time.Duration
-	reviewTime   time.Duration
+	// exclusions is keyed by address. The address is selected again at reviewTime.
+	exclusions map[string]exclusion
+	reviewTime time.Duration
 	// meanLatency is 0 before the first try.
 	meanLatency  time.Duration
 	diversionEnd time.Duration
 }
 
-func newFollowerSelector(scheduler sched.Scheduler, replicas *addressList) *followerSelector {
+func newFollowerSelector(scheduler sched.Scheduler, caller rpc.Caller, replicas *addressList) *followerSelector {
 	now := scheduler.Now()
 	f := &followerSelector{
-		replicas: replicas, rank: scheduler.Uint64(), failureTimes: map[string]time.Duration{}, diversionEnd: now,
+		caller: caller, replicas: replicas, rank: scheduler.Uint64(), exclusions: map[string]exclusion{}, diversionEnd: now,
 	}
 	f.endpoint = endpoint{
-		scheduler: scheduler, lastResponse: now, getThreshold: f.getTimeout, examineSilence: f.abandonSilentFollower,
-		maxCheckDelay: minimumFollowerTimeout,
+		scheduler: scheduler, lastResponse: now, getThreshold: f.getHalfTimeout, examineSilence: f.examineSilentFollower,
+		maxCheckDelay: minimumFollowerTimeout / 2,
 	}
 	return f
 }
@@ -74,7 +87,7 @@ func (f *followerSelector) selectFollower(leader string) bool {
 		selected = healthy[f.rank%uint64(len(healthy))]
 	} else if len(followers) > 0 {
 		selected = slices.MinFunc(followers, func(left, right string) int {
-			return int(f.failureTimes[left] - f.failureTimes[right])
+			return cmp.Compare(f.exclusions[left].start, f.exclusions[right].start)
 		})
 	}
 	f.moveTo(selected)
@@ -92,33 +105,50 @@ func (f *followerSelector) selectHealthyFollower(leader string) bool {
 
 // hasFailedLately requires the mutex.
 func (f *followerSelector) hasFailedLately(address string) bool {
-	failureTime, hasFailed := f.failureTimes[address]
-	return hasFailed && f.scheduler.Now()-failureTime < followerFailureLifetime
+	excluded, hasFailed := f.exclusions[address]
+	return hasFailed && f.scheduler.Now() < excluded.end
 }
 
-func (f *followerSelector) getTimeout() time.Duration {
+func (f *followerSelector) getHalfTimeout() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.meanLatency == 0 {
 		// The first read may wait for a handshake, among those of many other clients.
-		return maximumFollowerTimeout
+		return maximumFollowerTimeout / 2
 	}
-	return min(max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout), maximumFollowerTimeout)
+	return min(max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout), maximumFollowerTimeout) / 2
 }
 
-// abandonSilentFollower also doubles the timeout, because every follower may be slow.
-func (f *followerSelector) abandonSilentFollower(address string, silence time.Duration) (delay time.Duration) {
+// examineSilentFollower doubles the timeout if it abandons the follower, because every follower may be slow.
+func (f *followerSelector) examineSilentFollower(address string, silence time.Duration) (delay time.Duration) {
+	start, halfTimeout := f.scheduler.Now(), f.getHalfTimeout()
+	if silence < max(2*halfTimeout, maxBarrierWait) {
+		ctx, cancel := f.scheduler.WithTimeout(context.Background(), halfTimeout)
+		defer cancel()
+		_, err := protocol.Ping.Call(ctx, f.caller, address, &protocol.Empty{})
+		if code := errcode.Classify(err); code != errcode.NoResponse && code != errcode.Unreachable {
+			return silence / 2
+		}
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.meanLatency = max(f.meanLatency, 2*silence/followerTimeoutFactor)
-	f.markFailed(address)
-	cancelTries(&f.tries, func(other string) bool { return other == address })
+	if address != f.address || f.lastResponse <= start {
+		f.meanLatency = max(f.meanLatency, 4*halfTimeout/followerTimeoutFactor)
+		f.markFailed(address)
+		cancelTries(&f.tries, func(other string) bool { return other == address })
+	}
 	return minimumFollowerTimeout
 }
 
 // markFailed requires the mutex.
 func (f *followerSelector) markFailed(address string) {
-	if f.failureTimes[address] = f.scheduler.Now(); address == f.address {
+	now, excluded := f.scheduler.Now(), f.exclusions[address]
+	if !f.hasFailedLately(address) {
+		excluded.end = now + exclusionBackoff.ComputeDelay(excluded.failureCount)
+		excluded.failureCount++
+	}
+	excluded.start = now
+	if f.exclusions[address] = excluded; address == f.address {
 		f.moveTo("")
 	}
 }
@@ -129,6 +159,9 @@ func (f *followerSelector) recordResult(ended *try, err error, isInterrupted boo
 	f.endTry(ended, !hasFailed)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	if !hasFailed && ended.address == f.address {
+		delete(f.exclusions, ended.address)
+	}
 	switch latency := f.scheduler.Now() - ended.start; {
 	case hasFailed && !isInterrupted:
 		f.markFailed(ended.address)
@@ -136,6 +169,8 @@ func (f *followerSelector) recordResult(ended *try, err error, isInterrupted boo
 	case f.meanLatency == 0:
 		f.meanLatency = max(latency, 1)
 	default:
+		// A request that has waited behind many newer ones says little about the follower.
+		latency = min(latency, max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout))
 		f.meanLatency = max(f.meanLatency+(latency-f.meanLatency)/8, 1)
 	}
 }

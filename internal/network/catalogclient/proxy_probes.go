@@ -29,6 +29,9 @@ const (
 	leaderProbeInterval = 3 * time.Second
 )
 
+// probePadding fills an Ethernet frame.
+var probePadding [1500]byte
+
 // connectionCloser is a Caller that keeps connections.
 type connectionCloser interface{ CloseIdleConnection(address string) }
 
@@ -52,7 +55,8 @@ type probeRace struct {
 
 type probeResults struct {
 	pendingCount int
-	// winner is empty for the leader.
+	// winner is empty for the leader. isBusy means that it has just had an answer from the leader.
+	isBusy    bool
 	hasWinner bool
 	winner    string
 	// isolated has the proxies that have answered, and have no contact with the leader. leaderSilence is their longest.
@@ -60,23 +64,22 @@ type probeResults struct {
 	leaderSilence time.Duration
 }
 
-// findProxy returns the first of candidates to pass a probe, or "" if requests must go to the replicas. If there seems
-// to be no leader, it returns the earliest candidate that answers. The requests at the proxies in isolated are still
-// answered, unless the leader alone is silent.
-func (p *proxyProber) findProxy(candidates []string) (winner string, isolated []string) {
+// findProxy returns as the winner the first of candidates to pass a probe, or "" if requests must go to the replicas.
+// If there seems to be no leader, it is the earliest candidate that answers.
+func (p *proxyProber) findProxy(candidates []string) probeResults {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	race := p.probeProxies(ctx, candidates)
 	switch results := race.getResults(); {
 	case results.hasWinner:
-		return results.winner, results.isolated
+		return results
 	case len(results.isolated) > 0:
 		isAlive := func(address string) bool { return slices.Contains(results.isolated, address) }
-		address := candidates[slices.IndexFunc(candidates, isAlive)]
-		if results.leaderSilence >= minOutageDuration && p.isAtFault(ctx, address) {
-			return "", nil
+		results.winner = candidates[slices.IndexFunc(candidates, isAlive)]
+		if results.leaderSilence >= minOutageDuration && p.isAtFault(ctx, results.winner) {
+			return probeResults{}
 		}
-		return address, results.isolated
+		return results
 	case results.pendingCount > 0:
 		race.startProbe(p.scheduler, func() {
 			if p.probeLeader(ctx) {
@@ -84,7 +87,7 @@ func (p *proxyProber) findProxy(candidates []string) (winner string, isolated []
 			}
 		})
 	}
-	return race.waitForResults(ctx, p.scheduler, 0).winner, nil
+	return race.waitForResults(ctx, p.scheduler, 0)
 }
 
 // probeProxies returns once a proxy has passed, or the others have had their time. Probes may still be pending.
@@ -121,14 +124,16 @@ func (p *proxyProber) isAtFault(ctx context.Context, address string) bool {
 func (p *proxyProber) probeProxy(ctx context.Context, race *probeRace, address string) {
 	ctx, cancel := rpc.WithProgressTimeout(ctx, p.scheduler, p.caller, address, proxyProbeTimeout)
 	defer cancel()
-	health, err := protocol.ProbeProxy.Call(ctx, p.caller, address, &protocol.Empty{})
+	health, err := protocol.ProbeProxy.Call(ctx, p.caller, address, &protocol.ProxyProbe{Padding: probePadding[:]})
 	var isNeeded bool
 	race.update(func(results *probeResults) {
 		switch silence := time.Duration(health.GetLeaderSilence()); {
 		case err != nil:
 		case silence < maxLeaderSilence:
 			results.setWinner(address)
-			isNeeded = results.winner == address
+			if isNeeded = results.winner == address; isNeeded {
+				results.isBusy = silence == 0
+			}
 		default:
 			results.isolated, results.leaderSilence = append(results.isolated, address), max(results.leaderSilence, silence)
 			isNeeded = true

@@ -58,7 +58,7 @@ func runWithProxy(t *testing.T, test func(*testing.T, *harness)) {
 		h.service = New(Options{Scheduler: h.Scheduler, Caller: caller, Catalog: h.NewCatalogClient(caller, time.Minute)})
 		mux := h.NewMapMux()
 		rpc.Handle(mux, protocol.ProbeProxy,
-			func(context.Context, *protocol.Empty) (*protocol.ProxyHealth, error) { return nil, nil })
+			func(context.Context, *protocol.ProxyProbe) (*protocol.ProxyHealth, error) { return nil, nil })
 		h.service.RegisterHandlers(mux)
 		h.Network.Attach(proxyAddress, mux)
 		t.Cleanup(blocklayer.StartTask(h.service.Run))
