@@ -19,8 +19,11 @@ const (
 	// priorityWeight is the cost that higher priorities are admitted for each unit of a lower one, while both wait.
 	// Callers may choose their priority, so none must be able to starve another.
 	priorityWeight = 9
-	// defaultRetryDelay is the mean errcode.Error.RetryDelay of a Queue without Options.MaxDelay.
-	defaultRetryDelay = time.Second
+	// The mean errcode.Error.RetryDelay is a third of the time for which the queue has been shedding, within these
+	// bounds. So a stall costs little more than its own length, and a lasting overload causes few refusals.
+	minRetryDelay, maxRetryDelay = 20 * time.Millisecond, time.Second
+	// The shedding has ended once no new request has been shed for twice that mean, and at least minCalmTime.
+	minCalmTime = 250 * time.Millisecond
 )
 
 // Priority orders the classes of requests. A Queue treats a value out of range as the nearest one.
@@ -80,12 +83,14 @@ type Queue struct {
 	classes [priorityCount]class
 	// resumeTime is when the capacity last rose from 0.
 	resumeTime time.Duration
+	// sheddingStart and sheddingEnd delimit the current or the last period of shedding.
+	sheddingStart, sheddingEnd time.Duration
 }
 
 // New returns an empty Queue.
 func New(scheduler sched.Scheduler, options Options) *Queue {
 	return &Queue{
-		scheduler: scheduler, options: options, resumeTime: scheduler.Now(),
+		scheduler: scheduler, options: options, resumeTime: scheduler.Now(), sheddingEnd: scheduler.Now(),
 		statistics: Statistics{Capacity: options.Capacity},
 	}
 }
@@ -154,9 +159,7 @@ func (q *Queue) waitForAdmission(ctx context.Context, ticket *Ticket) error {
 			q.admitWaiters()
 			break
 		}
-		q.mutex.Unlock()
-		q.scheduler.Wait(ctx, waiting.dequeued, timeout)
-		q.mutex.Lock()
+		q.waitUnlocked(ctx, waiting, timeout)
 		if ctx.Err() != nil && waiting.isQueued() {
 			q.getClass(ticket).removeWaiter(waiting)
 			q.admitWaiters()
@@ -167,6 +170,13 @@ func (q *Queue) waitForAdmission(ctx context.Context, ticket *Ticket) error {
 		return q.newRefusal(waiting)
 	}
 	return nil
+}
+
+// waitUnlocked holds the mutex again also if the wait panics, which is how the simulation kills a task.
+func (q *Queue) waitUnlocked(ctx context.Context, waiting *waiter, timeout time.Duration) {
+	q.mutex.Unlock()
+	defer q.mutex.Lock()
+	q.scheduler.Wait(ctx, waiting.dequeued, timeout)
 }
 
 func (q *Queue) admitWithoutWait(ticket *Ticket) bool {
@@ -274,12 +284,22 @@ func (q *Queue) selectWaiter(now time.Duration) (next *waiter) {
 	return next
 }
 
+// recordShedding returns the mean RetryDelay. Shed retries do not prolong the shedding: they only use spare capacity.
+func (q *Queue) recordShedding(priority Priority) (meanDelay time.Duration) {
+	now := q.scheduler.Now()
+	if now >= q.sheddingEnd {
+		q.sheddingStart = now
+	}
+	meanDelay = min(max((now-q.sheddingStart)/3, minRetryDelay), maxRetryDelay)
+	if priority != PriorityRetry {
+		q.sheddingEnd = now + max(2*meanDelay, minCalmTime)
+	}
+	return meanDelay
+}
+
 // newRefusal draws the RetryDelay from half to one and a half times its mean, so that the callers return apart.
 func (q *Queue) newRefusal(waiting *waiter) error {
-	meanDelay := q.options.MaxDelay
-	if meanDelay == 0 {
-		meanDelay = defaultRetryDelay
-	}
+	meanDelay := q.recordShedding(waiting.ticket.request.Priority)
 	return &errcode.Error{
 		Code: errcode.Overloaded,
 		Message: fmt.Sprintf("%s is overloaded: it shed a request after queue_delay=%s",

@@ -30,7 +30,7 @@ const (
 
 // A late operation would displace a new one. So it is retried only once no new one has been shed for quietFactor times
 // the server's RetryDelay, and at least minQuietTime.
-const quietFactor, minQuietTime = 2, 250 * time.Millisecond
+const quietFactor, minQuietTime = 2, 50 * time.Millisecond
 
 // probeBackoff paces the retries that an exhausted Budget still allows. A retry that succeeds restarts it.
 var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Second, Factor: 1.25}

@@ -27,7 +27,7 @@ type relaySearch struct {
 // acceptsTicket is false in the second half of the timeout, so that faulty relays cannot fail a download. A proxy takes
 // no node from a relay, because the lifetimes of their copies would add up.
 func (s *relaySearch) acceptsTicket() bool {
-	return !(s.isNode && s.client.isForwarder) && s.redirectCount < maxRedirectCount &&
+	return (!s.isNode || !s.client.isForwarder) && s.redirectCount < maxRedirectCount &&
 		s.getDeadline()-s.client.scheduler.Now() > s.client.timeout/2
 }
 

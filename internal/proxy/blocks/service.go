@@ -5,7 +5,6 @@ package blocks
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
@@ -22,13 +21,8 @@ import (
 // Costs are in bytes. Each block that a request names counts blockCost more than its length.
 const blockCost = 32 << 10
 
-const (
-	// minReadCapacity is what a proxy without spare CPU time still runs at once: about a dozen reads.
-	minReadCapacity = 1 << 20
-	// meanRetryDelay is how long a client sends no new request after a shed one. With a shorter one, most of the lookups
-	// that precede the reads would be wasted.
-	meanRetryDelay = time.Second
-)
+// minReadCapacity is what a proxy without spare CPU time still runs at once: about a dozen reads.
+const minReadCapacity = 1 << 20
 
 // Nearly every put follows an admitted walk, and waits for disks. So their queue only bounds memory.
 var (
@@ -98,9 +92,6 @@ func (s *Service) admitRequest(
 		User: peer.GetPrincipal(), Cost: int64(cost), Priority: rpc.GetPriority(ctx),
 	})
 	if err != nil {
-		if refusal, isShed := errors.AsType[*errcode.Error](err); isShed {
-			refusal.RetryDelay = meanRetryDelay/2 + time.Duration(s.scheduler.Uint64()%uint64(meanRetryDelay))
-		}
 		return nil, nil, err
 	}
 	ctx, cancel := s.scheduler.WithTimeout(rpc.WithOrigin(ctx, peer), max(0, deadline-s.scheduler.Now()))
