@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -43,14 +44,33 @@ func (t *Transaction) WaitForTurn(ctx context.Context, path string) error {
 	if err != nil {
 		return err
 	}
-	request := &protocol.WaitForTurnRequest{Path: path, Transaction: uint64(t.ID())}
-	if _, err := catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request); err != nil {
+	request := t.newTurnRequest(path, nil)
+	_, err = pollForTurn(func() (*protocol.LookupResponse, error) {
+		return catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+	})
+	if err != nil {
 		return err
 	}
 	return t.modify(func() error {
 		t.startExtendingTurns(t.ctx)
 		return nil
 	})
+}
+
+func (t *Transaction) newTurnRequest(path string, additionalPaths []string) *protocol.WaitForTurnRequest {
+	return &protocol.WaitForTurnRequest{
+		Path: path, Transaction: uint64(t.ID()), AdditionalPaths: additionalPaths,
+		PollInterval: int64(t.client.options.timeout / 3),
+	}
+}
+
+// pollForTurn repeats requestTurn while its queue advances, so the timeout bounds only a wait without progress.
+func pollForTurn[Result any](requestTurn func() (Result, error)) (Result, error) {
+	for {
+		if result, err := requestTurn(); !errors.Is(err, errcode.Locked) {
+			return result, err
+		}
+	}
 }
 
 // startExtendingTurns keeps the transaction's turns from timing out until stopExtendingTurns.
@@ -116,11 +136,11 @@ func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, err
 
 func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []string) (bool, error) {
 	t := f.transaction
-	request := &protocol.WaitForTurnRequest{
-		Path: f.options.path, Transaction: uint64(t.ID()), AdditionalPaths: additionalPaths,
-	}
-	current, err := t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {
-		return catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+	request := t.newTurnRequest(f.options.path, additionalPaths)
+	current, err := pollForTurn(func() (*session.Pin, error) {
+		return t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {
+			return catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+		})
 	})
 	if errors.Is(err, errcode.NotFound) {
 		return false, nil

@@ -138,6 +138,7 @@ func New(options Options) *Server {
 		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
 	}
 	server.turns.ExpandPath = namespace.NewPathExpander(database)
+	server.turns.GetVersion = namespace.NewVersionReader(database)
 	server.admission = newAdmission(scheduler, server.turns.HoldsTurn)
 	server.Credits, server.Watches = credits.NewService(options.Scheduler), server.newWatchHub()
 	server.Access = access.NewService(database, options.Authority)

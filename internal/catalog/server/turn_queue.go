@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -30,10 +29,14 @@ type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.Lookup
 // writer waits, new commits to that path queue behind it. The order is advisory: correctness rests on the
 // compare-and-swap, so a turn can time out and the queue is not replicated.
 //
+// A commit whose expected version is gone passes the queue, because it can only be refused. So each writer waits once.
+//
 // There is no deadlock, because a ticket enters the queues of all its paths at once, and its holder waits for no other.
 type TurnQueue struct {
 	// ExpandPath gives the absolute and the inode paths of a file one queue. It is set before the first request.
 	ExpandPath func(path string) string
+	// GetVersion returns the current version at an expanded path, or 0. It is set before the first request.
+	GetVersion func(path string) uint64
 
 	scheduler      sched.Scheduler
 	authorizeWrite func(ctx context.Context, path string) error
@@ -43,6 +46,8 @@ type TurnQueue struct {
 	tickets map[string][]*ticket
 	// heldTurns has the turns that protocol.WaitForTurn has granted, which the writer's next commit ends.
 	heldTurns map[writer]*ticket
+	// parkedTickets has the tickets between two polls of their writers.
+	parkedTickets map[writer]*parkedTicket
 	// refusals replaces the additional_paths that a client of an earlier release does not send.
 	refusals map[writer]*refusedAttempt
 }
@@ -51,6 +56,12 @@ type TurnQueue struct {
 type refusedAttempt struct {
 	paths        []string
 	rebasedPaths map[string]bool
+}
+
+// parkedTicket.ticket is nil once a request has taken it. TurnQueue.mutex guards that.
+type parkedTicket struct {
+	ticket *ticket
+	taken  sched.Signal
 }
 
 type writer struct {
@@ -82,8 +93,10 @@ type ticket struct {
 // NewTurnQueue returns an empty TurnQueue. A caller that authorizeWrite refuses gets no turn, and so delays nobody.
 func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Context, path string) error) *TurnQueue {
 	return &TurnQueue{
-		ExpandPath: func(path string) string { return path },
-		scheduler:  scheduler, authorizeWrite: authorizeWrite,
+		ExpandPath:    func(path string) string { return path },
+		GetVersion:    func(string) uint64 { return 0 },
+		parkedTickets: map[writer]*parkedTicket{},
+		scheduler:     scheduler, authorizeWrite: authorizeWrite,
 		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{}, refusals: map[writer]*refusedAttempt{},
 	}
 }
@@ -140,14 +153,17 @@ func (q *TurnQueue) acquireWriterTurn(
 		maps.Copy(rebasedPaths, refusal.rebasedPaths)
 	}
 	q.mutex.Unlock()
-	paths := []string{request.Path}
-	for _, path := range additionalPaths {
-		if path != request.Path && q.authorizeWrite(ctx, path) == nil {
-			paths = append(paths, path)
+	turn := q.takeParkedTicket(caller, expandedPath)
+	if turn == nil {
+		paths := []string{request.Path}
+		for _, path := range additionalPaths {
+			if path != request.Path && q.authorizeWrite(ctx, path) == nil {
+				paths = append(paths, path)
+			}
 		}
+		turn = q.requestTicket(paths)
 	}
-	turn, err := q.waitForTurn(ctx, paths, turnTimeout)
-	if err != nil {
+	if err := q.pollTicket(ctx, turn, caller, time.Duration(request.PollInterval)); err != nil {
 		return nil, err
 	}
 	q.mutex.Lock()
@@ -160,20 +176,36 @@ func (q *TurnQueue) acquireWriterTurn(
 	return turn, nil
 }
 
-// GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one. The returned
-// function takes the result, or nil, and ends the turn.
+// GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one or it is bound to
+// end in a conflict. The returned function takes the result, or nil, and ends the turn.
 func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) func(*protocol.CommitResult) {
 	if held := q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}); held != nil {
 		return func(result *protocol.CommitResult) { q.finishAttempt(held, request, result) }
 	}
 	var paths []string
+	var contended []*protocol.Operation
 	for _, operation := range request.Operations {
 		if q.isContended(operation.Path) && q.authorizeWrite(ctx, operation.Path) == nil {
-			paths = append(paths, operation.Path)
+			paths, contended = append(paths, operation.Path), append(contended, operation)
 		}
 	}
-	done := q.holdPaths(ctx, paths, turnTimeout)
-	return func(*protocol.CommitResult) { done() }
+	if len(paths) == 0 || slices.ContainsFunc(contended, q.isStale) {
+		return func(*protocol.CommitResult) {}
+	}
+	turn := q.requestTicket(paths)
+	for !q.waitForGrant(ctx, turn, stalenessPollInterval, turnTimeout) {
+		if ctx.Err() != nil || slices.ContainsFunc(contended, q.isStale) {
+			q.releaseTicket(turn)
+			break
+		}
+	}
+	return func(*protocol.CommitResult) { q.releaseTicket(turn) }
+}
+
+// isStale reports whether operation expects a version that has been superseded.
+func (q *TurnQueue) isStale(operation *protocol.Operation) bool {
+	expected := operation.Precondition.GetVersion()
+	return expected != 0 && !operation.Precondition.Force && q.GetVersion(q.ExpandPath(operation.Path)) > expected
 }
 
 // finishAttempt ends a held turn. The exception is for clients of earlier releases, which rebase one file for each
@@ -238,21 +270,14 @@ func (q *TurnQueue) recordRefusal(held *ticket, operations []*protocol.Operation
 // HoldTurn waits for the turn on path, and keeps it until done is called, for at most protocol.MaxTurnDuration.
 // Commits to path wait meanwhile. Unless isRequired, it takes no turn on a path that is not contended.
 func (q *TurnQueue) HoldTurn(ctx context.Context, path string, isRequired bool) (done func()) {
-	var paths []string
-	if isRequired || q.isContended(path) {
-		paths = []string{path}
+	if !isRequired && !q.isContended(path) {
+		return func() {}
 	}
-	return q.holdPaths(ctx, paths, protocol.MaxTurnDuration)
-}
-
-// holdPaths is waitForTurn for a caller that proceeds without a turn if paths is empty or ctx ends.
-func (q *TurnQueue) holdPaths(ctx context.Context, paths []string, timeout time.Duration) (done func()) {
-	if len(paths) > 0 {
-		if turn, err := q.waitForTurn(ctx, paths, timeout); err == nil {
-			return func() { q.releaseTicket(turn) }
-		}
+	turn := q.requestTicket([]string{path})
+	if !q.waitForGrant(ctx, turn, sched.NoTimeout, protocol.MaxTurnDuration) {
+		q.releaseTicket(turn)
 	}
-	return func() {}
+	return func() { q.releaseTicket(turn) }
 }
 
 func (q *TurnQueue) isContended(path string) bool {
@@ -284,85 +309,5 @@ func (q *TurnQueue) extendTurn(holder writer) {
 	defer q.mutex.Unlock()
 	if turn := q.heldTurns[holder]; turn != nil {
 		turn.extendedAt = q.scheduler.Now()
-	}
-}
-
-// expireTurn releases a granted turn timeout after its last extension, or after protocol.MaxTurnDuration.
-func (q *TurnQueue) expireTurn(turn *ticket, timeout time.Duration) {
-	q.mutex.Lock()
-	turn.extendedAt = q.scheduler.Now()
-	finalDeadline := turn.extendedAt + protocol.MaxTurnDuration
-	q.mutex.Unlock()
-	for remaining := timeout; remaining > 0; {
-		if q.scheduler.Wait(context.Background(), turn.released, remaining) {
-			return
-		}
-		q.mutex.Lock()
-		remaining = min(turn.extendedAt+timeout, finalDeadline) - q.scheduler.Now()
-		q.mutex.Unlock()
-	}
-	q.releaseTicket(turn)
-}
-
-// waitForTurn returns one turn for all paths, which expires timeout after its grant or its last extension.
-func (q *TurnQueue) waitForTurn(ctx context.Context, paths []string, timeout time.Duration) (*ticket, error) {
-	waiting := &ticket{granted: sched.NewSignal(), released: sched.NewSignal()}
-	for _, path := range paths {
-		waiting.paths = append(waiting.paths, q.ExpandPath(path))
-	}
-	slices.Sort(waiting.paths)
-	waiting.paths = slices.Compact(waiting.paths)
-	if isBlocked := q.enqueueTicket(waiting); isBlocked {
-		// The request need not resume, because only one for each path continues at a time.
-		flow.GetTicket(ctx).Suspend()
-	}
-	if !q.scheduler.Wait(ctx, waiting.granted, sched.NoTimeout) {
-		q.releaseTicket(waiting)
-		return nil, ctx.Err()
-	}
-	q.scheduler.Go(func() { q.expireTurn(waiting, timeout) })
-	return waiting, nil
-}
-
-func (q *TurnQueue) enqueueTicket(waiting *ticket) (isBlocked bool) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, path := range waiting.paths {
-		if len(q.tickets[path]) > 0 {
-			waiting.blockedPathCount++
-		}
-		q.tickets[path] = append(q.tickets[path], waiting)
-	}
-	if waiting.blockedPathCount == 0 {
-		waiting.granted.Notify()
-	}
-	return waiting.blockedPathCount > 0
-}
-
-// releaseTicket accepts a ticket that waits, has the turn, or has been released.
-func (q *TurnQueue) releaseTicket(released *ticket) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if released.isReleased {
-		return
-	}
-	released.isReleased = true
-	released.released.Notify()
-	if q.heldTurns[released.writer] == released {
-		delete(q.heldTurns, released.writer)
-	}
-	for _, path := range released.paths {
-		index := slices.Index(q.tickets[path], released)
-		remaining := slices.Delete(q.tickets[path], index, index+1)
-		if len(remaining) == 0 {
-			delete(q.tickets, path)
-			continue
-		}
-		q.tickets[path] = remaining
-		if next := remaining[0]; index == 0 {
-			if next.blockedPathCount--; next.blockedPathCount == 0 {
-				next.granted.Notify()
-			}
-		}
 	}
 }

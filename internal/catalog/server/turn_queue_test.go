@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -138,4 +139,62 @@ func refuseRebasedAttempt(
 	require.NoError(t, err)
 	conflict := protocol.EncodeError(errcode.Conflict)
 	queue.GateCommit(ctx, request)(&protocol.CommitResult{Refusal: conflict, FailedOperation: failedIndex})
+}
+
+func TestStaleCommitLeavesTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		start := time.Now()
+		queue.GetVersion = func(string) uint64 { return 5 + uint64(time.Since(start)/time.Second) }
+		defer queue.HoldTurn(t.Context(), "/hot", true)()
+		for _, expected := range []uint64{4, 5} {
+			queue.GateCommit(t.Context(), &protocol.CommitRequest{
+				Operations: []*protocol.Operation{{Path: "/hot", Precondition: &protocol.Precondition{Version: expected}}},
+			})(nil)
+			require.Equal(t, time.Duration(expected-4)*time.Second, time.Since(start))
+		}
+		require.Len(t, queue.tickets["/hot"], 1)
+	})
+}
+
+// Each turn takes a second, so most writers wait much longer than the timeout of a request.
+func TestPollingWritersKeepTheirOrderWhileTheQueueAdvances(t *testing.T) {
+	const writerCount, requestTimeout = 20, 3 * time.Second
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		poll := func(transaction uint64) (*ticket, error) {
+			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
+			defer cancel()
+			request := &protocol.WaitForTurnRequest{Path: "/hot", PollInterval: int64(requestTimeout / 3)}
+			return queue.acquireWriterTurn(ctx, request, writer{"", transaction})
+		}
+		granted := make(chan uint64, writerCount)
+		for _, transaction := range listTransactions(writerCount + 1) {
+			go func() {
+				turn, err := poll(transaction)
+				for ; errors.Is(err, errcode.Locked); turn, err = poll(transaction) {
+					if transaction > writerCount {
+						return // It abandons its parked ticket.
+					}
+					time.Sleep(10 * time.Millisecond)
+				}
+				assert.NoError(t, err)
+				granted <- transaction
+				time.Sleep(time.Second)
+				queue.releaseTicket(turn)
+			}()
+			synctest.Wait()
+		}
+		for _, expected := range listTransactions(writerCount) {
+			require.Equal(t, expected, <-granted)
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		require.Empty(t, queue.tickets)
+		require.Empty(t, queue.parkedTickets)
+
+		defer queue.HoldTurn(t.Context(), "/hot", true)()
+		_, err := poll(1)
+		require.ErrorIs(t, err, context.DeadlineExceeded, "a queue that stands still ends in the timeout")
+	})
 }

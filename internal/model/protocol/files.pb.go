@@ -751,8 +751,11 @@ type WaitForTurnRequest struct {
 	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// The paths of the transaction's operations, which the turn covers too. A leader of v0.2.0 ignores them.
 	AdditionalPaths []string `protobuf:"bytes,3,rep,name=additional_paths,json=additionalPaths,proto3" json:"additional_paths,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nanoseconds. If the request has advanced in the queue within that time, but has no turn, it fails as locked. Its
+	// repetition within 2 s keeps its position. A leader of v0.3.0 ignores it.
+	PollInterval  int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WaitForTurnRequest) Reset() {
@@ -804,6 +807,13 @@ func (x *WaitForTurnRequest) GetAdditionalPaths() []string {
 		return x.AdditionalPaths
 	}
 	return nil
+}
+
+func (x *WaitForTurnRequest) GetPollInterval() int64 {
+	if x != nil {
+		return x.PollInterval
+	}
+	return 0
 }
 
 var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
@@ -872,11 +882,12 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"u\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9a\x01\n" +
 	"\x12WaitForTurnRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12)\n" +
-	"\x10additional_paths\x18\x03 \x03(\tR\x0fadditionalPaths*N\n" +
+	"\x10additional_paths\x18\x03 \x03(\tR\x0fadditionalPaths\x12#\n" +
+	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval*N\n" +
 	"\bFileType\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x00\x12\x17\n" +
 	"\x13FILE_TYPE_DIRECTORY\x10\x01\x12\x15\n" +

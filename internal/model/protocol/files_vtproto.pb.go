@@ -648,6 +648,11 @@ func (m *WaitForTurnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PollInterval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PollInterval))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.AdditionalPaths) > 0 {
 		for iNdEx := len(m.AdditionalPaths) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.AdditionalPaths[iNdEx])
@@ -927,6 +932,9 @@ func (m *WaitForTurnRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.PollInterval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PollInterval))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2556,6 +2564,25 @@ func (m *WaitForTurnRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AdditionalPaths = append(m.AdditionalPaths, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PollInterval", wireType)
+			}
+			m.PollInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PollInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
