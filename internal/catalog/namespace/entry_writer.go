@@ -13,7 +13,8 @@ import (
 //
 // From feature level 3 on, an entry or a location is current in the revisions [start, end). An absent start is 0. A row
 // that ends is copied to pastEntries or pastLocations, unless it has started in the same command, and is listed in the
-// command's ChangeRecord, which purges it after the retention period.
+// command's ChangeRecord, which purges it after the retention period. Both are keyed by the revision, so
+// such a command must not share its log entry with another.
 type entryWriter struct {
 	tx    *state.Tx
 	level feature.Level

@@ -22,7 +22,7 @@ func (s RemoteSource) ListChanges(
 func (s RemoteSource) ListChangeKeys(
 	ctx context.Context, request *protocol.ListChangeKeysRequest,
 ) (*protocol.ChangeKeys, error) {
-	return catalogclient.Call(ctx, s.Catalog, protocol.ListChangeKeys, request)
+	return catalogclient.CallFollower(ctx, s.Catalog, protocol.ListChangeKeys, request)
 }
 
 // ReadChangeFeeds implements Source.

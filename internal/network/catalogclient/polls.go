@@ -24,3 +24,11 @@ func TryLongPoll[Request, Response any](
 	})
 	return response, err
 }
+
+// CallFollower is Call for a frequent read that must spare the leader. The client's other reads follow it for a while.
+func CallFollower[Request, Response any](
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	client.followers.startDiversion()
+	return Call(ctx, client, method, request)
+}
