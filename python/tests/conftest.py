@@ -15,6 +15,7 @@ import cowstore
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     directory = tmp_path_factory.mktemp("cluster")
     os.environ["COWSTORE_BINARY"] = str(REPOSITORY / "bin" / "cowstore")
+    os.environ["XDG_CACHE_HOME"] = str(tmp_path_factory.mktemp("cache"))
     os.environ["COWSTORE_CONFIG"] = str(directory / "admin.toml")
     cluster = Cluster(directory)
     try:

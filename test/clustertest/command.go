@@ -51,6 +51,16 @@ func buildExecutable(directory string) error {
 	return nil
 }
 
+// moveCacheDirectory keeps the clients' saved proxies out of the user's own cache. The Go tools keep theirs.
+func moveCacheDirectory(directory string) error {
+	if original, err := os.UserCacheDir(); err == nil && os.Getenv("GOCACHE") == "" {
+		if err := os.Setenv("GOCACHE", filepath.Join(original, "go-build")); err != nil {
+			return err
+		}
+	}
+	return os.Setenv("XDG_CACHE_HOME", filepath.Join(directory, "cache"))
+}
+
 func buildAndRun(m Runner) (exitCode int, err error) {
 	directory, err := os.MkdirTemp("", "cowstore-test-")
 	if err != nil {
@@ -63,6 +73,9 @@ func buildAndRun(m Runner) (exitCode int, err error) {
 	// Nodes are killed rather than awaited, so only these files show their races.
 	reportPrefix := filepath.Join(directory, "race")
 	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix); err != nil {
+		return 1, err
+	}
+	if err := moveCacheDirectory(directory); err != nil {
 		return 1, err
 	}
 	exitCode = m.Run()

@@ -50,7 +50,8 @@ func (s *Server) checkCaller(ctx context.Context, method *rpc.Descriptor, body [
 	term := s.term.Load()
 	needsBarrier := term == nil || (*term).Err() != nil
 	switch method {
-	case protocol.GetReplicaStatus.Descriptor, protocol.ListCatalogReplicas.Descriptor, protocol.GetNodeProgram.Descriptor:
+	case protocol.GetReplicaStatus.Descriptor, protocol.ListCatalogReplicas.Descriptor, protocol.GetNodeProgram.Descriptor,
+		protocol.Ping.Descriptor:
 		needsBarrier = false
 	case protocol.TrustCatalogDisk.Descriptor:
 		return s.checkWithoutLeader(ctx)
