@@ -149,7 +149,7 @@ func TestSilentFollowerDoesNotMakeARefusalUnknown(t *testing.T) {
 	})
 }
 
-// A mutation reads at most once from a leader, however often that refuses it. Later mutations do not read.
+// Concurrent mutations share one read from a leader, however often that refuses them. Later mutations do not read.
 func TestReadsThatConfirmTheLeaderAreBounded(t *testing.T) {
 	const mutationCount = 50
 	for _, response := range []error{nil, errcode.Conflict, errcode.Overloaded} {
@@ -162,7 +162,7 @@ func TestReadsThatConfirmTheLeaderAreBounded(t *testing.T) {
 				time.Sleep(time.Millisecond)
 				return response
 			}), []string{"a"}, 10*time.Second)
-			for _, maxReadCount := range []int64{mutationCount, 0} {
+			for _, maxReadCount := range []int64{1, 0} {
 				var calls sync.WaitGroup
 				for range mutationCount {
 					calls.Go(func() {

@@ -2,7 +2,6 @@ package catalogclient
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -35,6 +34,7 @@ type leaderTracker struct {
 
 	// confirmedAddress has answered as the leader, and has failed no try since.
 	confirmedAddress string
+	confirming       *confirmation
 	// searchCursor is the last address that answered or that the round-robin search selected. Hints do not move it,
 	// because a stale hint would make every round skip the same replicas.
 	searchCursor string
@@ -67,27 +67,6 @@ func (l *leaderTracker) adoptHint(address string) {
 	defer l.mutex.Unlock()
 	if address != "" && l.confirmedAddress != l.address {
 		l.moveTo(address)
-	}
-}
-
-// confirmLeader precedes a mutation, whose outcome a silent follower would make unknown. Unless address is confirmed,
-// it sends a read, and returns a failure of the replica as one that has executed nothing.
-func (l *leaderTracker) confirmLeader(ctx context.Context, address string) error {
-	l.mutex.Lock()
-	isConfirmed := address == l.confirmedAddress
-	l.mutex.Unlock()
-	if isConfirmed {
-		return nil
-	}
-	switch _, err := protocol.GetSettings.Call(rpc.WithoutOrigin(ctx), l.caller, address, &protocol.Empty{}); {
-	case isAnswer(err), errors.Is(err, errcode.Overloaded):
-		// A refusal counts, because further reads would add to the overload.
-		l.setConfirmedAddress(address)
-		return nil
-	case errors.Is(err, errcode.NoResponse):
-		return errcode.Unreachable.Errorf("catalog replica at %s did not answer: %s", address, err.Error())
-	default:
-		return err
 	}
 }
 
