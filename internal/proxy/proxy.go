@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/watch"
+	"github.com/timbrel-animation/cowstore/internal/proxy/blocks"
 )
 
 const (
@@ -36,6 +37,7 @@ type Options struct {
 type Proxy struct {
 	// Catalog calls the replicas as the proxy, or for a peer with rpc.WithOrigin.
 	Catalog *catalogclient.Client
+	Blocks  *blocks.Service
 
 	options  Options
 	streams  *streamSet

@@ -18,15 +18,15 @@ type service interface {
 
 // newServices may use p.options and p.Catalog.
 func (p *Proxy) newServices() []service {
-	blockService := blocks.New(blocks.Options{
+	p.Blocks = blocks.New(blocks.Options{
 		Scheduler: p.options.Scheduler, Caller: p.options.Caller, Catalog: p.Catalog,
 	})
 	return []service{
-		blockService,
+		p.Blocks,
 		changefeed.New(p.options.Scheduler, p.options.Logger, changefeed.RemoteSource{Catalog: p.Catalog}),
 		liveness.New(liveness.Options{
 			Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog,
-			ObserveHealth: blockService.ObserveHealth,
+			ObserveHealth: p.Blocks.ObserveHealth,
 		}),
 	}
 }

@@ -2,16 +2,19 @@ package flow
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
-	// A process lacks CPU time if timerCount timers of timerInterval fire on average over maxTimerDelay late. That delay
-	// includes the run queues of both the kernel and the Go runtime, and no wait for a disk or the network.
+	// A process lacks CPU time if half of timerCount timers of timerInterval fire over maxTimerDelay late, which one pause
+	// does not cause. That delay includes the run queues of the kernel and the Go runtime, and no wait for a disk.
 	timerInterval, timerCount = 4 * time.Millisecond, 8
 	maxTimerDelay             = 3 * time.Millisecond
+	// While requests take at most targetLatency, fewer of them would gain nothing.
+	targetLatency = 15 * time.Millisecond
 )
 
 // ProcessorQueue is a Queue that protects the CPU time of its process. Its capacity falls from Options.Capacity while
@@ -19,6 +22,8 @@ const (
 type ProcessorQueue struct {
 	*Queue
 	minCapacity int64
+	// admittedCost counts the current measurement.
+	admittedCost atomic.Int64
 	// activated is notified when the running cost exceeds half of minCapacity.
 	activated sched.Signal
 }
@@ -31,6 +36,9 @@ func NewProcessorQueue(scheduler sched.Scheduler, options Options, minCapacity i
 // Acquire is Queue.Acquire.
 func (q *ProcessorQueue) Acquire(ctx context.Context, request Request) (*Ticket, error) {
 	ticket, err := q.Queue.Acquire(ctx, request)
+	if err == nil {
+		q.admittedCost.Add(request.Cost)
+	}
 	if q.GetStatistics().RunningCost > q.minCapacity/2 {
 		q.activated.Notify()
 	}
@@ -43,18 +51,27 @@ func (q *ProcessorQueue) Run(ctx context.Context) {
 		if capacity == q.options.Capacity && !q.scheduler.Wait(ctx, q.activated, sched.NoTimeout) {
 			return
 		}
-		if q.measureTimerDelay(ctx) > maxTimerDelay {
-			capacity = max(min(capacity, q.GetStatistics().RunningCost)*3/4, q.minCapacity)
+		if meanCost, isSaturated := q.measureLoad(ctx); isSaturated {
+			capacity = max(min(capacity, meanCost)*3/4, q.minCapacity)
 		} else {
 			capacity = min(capacity+capacity/8+1, q.options.Capacity)
 		}
 	}
 }
 
-func (q *ProcessorQueue) measureTimerDelay(ctx context.Context) time.Duration {
-	start := q.scheduler.Now()
+// measureLoad returns the mean running cost, and whether a lack of CPU time makes the requests slow.
+func (q *ProcessorQueue) measureLoad(ctx context.Context) (meanCost int64, isSaturated bool) {
+	start, lateCount := q.scheduler.Now(), 0
+	q.admittedCost.Store(0)
 	for range timerCount {
-		q.scheduler.Wait(ctx, nil, timerInterval)
+		dueTime := q.scheduler.Now() + timerInterval
+		if q.scheduler.Wait(ctx, nil, timerInterval); q.scheduler.Now()-dueTime > maxTimerDelay {
+			lateCount++
+		}
+		meanCost += q.GetStatistics().RunningCost
 	}
-	return (q.scheduler.Now()-start)/timerCount - timerInterval
+	meanCost /= timerCount
+	// This is Little's law.
+	latency := (q.scheduler.Now() - start) * time.Duration(meanCost) / time.Duration(max(q.admittedCost.Load(), 1))
+	return meanCost, 2*lateCount >= timerCount && latency > targetLatency
 }

@@ -19,5 +19,10 @@ func NewProxySource(server *proxy.Proxy) Source {
 			addCounter(scrape, "proxy_queue_seconds_total", "Time that forwarded requests waited for credits.",
 				queue.WaitTime.Seconds())
 		}
+		for kind, queue := range server.Blocks.GetQueueStatistics() {
+			scrape := scrape.withLabels(prometheus.Labels{"kind": kind})
+			addGauge(scrape, "proxy_block_window_bytes", "Bound on the block requests in progress.", queue.Capacity)
+			addCounter(scrape, "proxy_block_shed_total", "Block requests that were shed.", queue.ShedCount)
+		}
 	}
 }

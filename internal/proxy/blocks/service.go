@@ -27,8 +27,8 @@ const minReadCapacity = 1 << 20
 // Nearly every put follows an admitted walk, and waits for disks. So their queue only bounds memory.
 var (
 	readQueueOptions = flow.Options{
-		Name: "the proxy", Capacity: 64 << 20, MaxWaitingCost: 256 << 20,
-		TargetDelay: 10 * time.Millisecond, MaxDelay: 100 * time.Millisecond,
+		Name: "the proxy", Capacity: 128 << 20, MaxWaitingCost: 256 << 20,
+		TargetDelay: 10 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
 	}
 	putQueueOptions = flow.Options{
 		Name: "the proxy", Capacity: 256 << 20, MaxWaitingCost: 128 << 20,
@@ -78,6 +78,11 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 // Run refreshes the routes and adapts the admission of reads until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	sched.RunAll(ctx, s.scheduler, s.forwarder.Run, s.reads.Run)
+}
+
+// GetQueueStatistics describes the queues of reads and of puts. Their costs are in bytes.
+func (s *Service) GetQueueStatistics() map[string]flow.Statistics {
+	return map[string]flow.Statistics{"get": s.reads.GetStatistics(), "put": s.puts.GetStatistics()}
 }
 
 // ObserveHealth makes the service avoid the servers and stores that the catalog counts as down.
