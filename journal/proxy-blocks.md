@@ -1,0 +1,41 @@
+# Block requests through proxies
+
+**Problem.** A quiet client's cold read took 11 round trips and its publish 12. At [full size](full-size-baseline.md), 46% of the block requests needed a
+handshake, which costs 938 µs of CPU time against 27 for a request, and two thirds fetched tree nodes.
+
+| `studio` at 64 KiB, on a shared 32-core VM | v0.3.0 | with 2 proxies |
+| --- | --- | --- |
+| sockets of a client with 0.3 publishes/s, on 60 block servers | 37 | 2 |
+| gets at the block servers for each block read, with 1,000 quiet clients | 4.2 | 1.64 |
+| calls of a typical read; of a typical publish | | 2; 4 |
+
+## Decisions
+
+**The walk is a prefetch.** It fills the client's node cache and table of loads, and the ordinary read then finds everything there. A node is cached under the
+pointer that it matches, so a wrong one is never found, and the data's ranges come from the client's own leaves. Whatever is missing is loaded
+singly. So the walk has no error handling of its own, apart from shedding. Making it the only path would have needed a second implementation of lost blocks.
+
+**The proxy runs the client's code,** for one round. Backoff stays with the client, or both would multiply. A download is shared among users, which is safe because the
+key is the capability, and because a denial sends the client to the servers itself.
+
+**The client still chooses the partition of a put,** because the block IDs and so the tree contain it. The proxy detects a slow member, but only the client knows whether
+another partition is better. Streaming each member's result would triple the responses, so the request has two bit masks instead. Rejected: pushing the servers' health to
+10,000 clients. A put that names a suspect costs one round trip and its upload to the proxy.
+
+**A put's addresses are checked** against the proxy's routes. Otherwise any user could make it connect anywhere.
+
+**A client is busy by its bytes,** and not by the cluster's size, which it does not know. The threshold is 128 requests/s. Only successes count: a client that offers five times its
+load is shed, and must not escape to the block servers. Data above `direct_transfer_size` does not count, or every client with 4 MiB blocks would load its nodes directly.
+
+**512 KiB** is where the hop costs about one handshake, by interpolation between 190 µs at 64 KiB and 6.6 ms at 4 MiB.
+
+**A proxy that reaches the catalog but no block server** passes its probes. In the first version every request would have waited for two timeouts of 8 s. Going directly after
+any failure would instead send all clients to the servers when those return from an outage. So it takes two direct successes without one through the proxy.
+
+**Admission** is in [retry-policy.md](retry-policy.md). A window sized by latency alone, as for the catalog, would shrink on hard disks, whose cold walks take 30 ms unloaded.
+
+## Not done
+
+- `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.
+- A walk's levels are separate requests from the proxy, also if one server has them all.
+- A writer's reads of its base load nodes singly.
