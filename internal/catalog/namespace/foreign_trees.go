@@ -18,7 +18,8 @@ import (
 // the family's oldest version.
 
 const (
-	maxCachedOriginCount = 1 << 16
+	// maxCachedOriginCount takes about 40 MiB. Each miss opens a Pebble iterator on a commit's critical path.
+	maxCachedOriginCount = 1 << 20
 	// verificationWaitTimeout bounds one AwaitVerification request.
 	verificationWaitTimeout = time.Second
 )

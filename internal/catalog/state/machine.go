@@ -39,7 +39,7 @@ type Options struct {
 	Directory string
 	// Logger may be nil.
 	Logger *slog.Logger
-	// CacheSize bounds the block cache. The other memory limits derive from it, up to baseCacheSize, which 0 selects.
+	// CacheSize bounds the block cache. The other memory limits derive from it. 0 selects baseCacheSize.
 	CacheSize int64
 }
 
@@ -117,7 +117,8 @@ func Open(options Options) (*Machine, error) {
 		prefetcher:  startPrefetcher(),
 	}
 	baseSize := int(min(options.CacheSize, baseCacheSize))
-	machine.storage = newStorage(db, baseSize/8, baseSize/2, machine.discardSpeculation)
+	rowCacheSize := max(baseSize/2, int(options.CacheSize/4))
+	machine.storage = newStorage(db, baseSize/8, rowCacheSize, machine.discardSpeculation)
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}

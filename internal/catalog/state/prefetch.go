@@ -62,10 +62,10 @@ func (m *Machine) prefetchCommand(command []byte) {
 	}
 }
 
-// adjustPrefetch enables the prefetch for a state that may not fit in the row cache. For a smaller one, it costs more
+// adjustPrefetch enables the prefetch for a state that has outgrown the write buffer. For a smaller one, it costs more
 // CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {
-	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.storage.cacheSize/8))
+	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.storage.bufferSize/2))
 }
 
 // prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each
