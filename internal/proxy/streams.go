@@ -24,8 +24,6 @@ const (
 	readTargetDelay = 20 * time.Millisecond
 	// maxQueueDelay lets the backlog of an election, or of a lost proxy, drain. New requests go first meanwhile.
 	maxQueueDelay = 3 * time.Second
-	// retryDelayDivisor shortens the errcode.Error.RetryDelay of a shed request, which flow derives from maxQueueDelay.
-	retryDelayDivisor = 6
 )
 
 // MaxQueuedRequestCount bounds the new and the retried requests that wait for the credits of the leader and a follower.
@@ -120,7 +118,7 @@ func selectPriority(ctx context.Context, method *rpc.Descriptor) flow.Priority {
 	case protocol.ForwardEssential:
 		return flow.PriorityHigh
 	case protocol.ForwardMutation:
-		return flow.PriorityNormal
+		return min(rpc.GetPriority(ctx), flow.PriorityNormal)
 	default:
 		return rpc.GetPriority(ctx)
 	}
@@ -159,9 +157,7 @@ func (s *stream) acquireCredits(ctx context.Context, lane protocol.Lane, request
 		case ctx.Err() != nil:
 			return nil, errcode.Unreachable.Errorf("the request to %s was not sent: %s", s.address, err.Error())
 		case maxDelay == 0 || now-max(start, time.Duration(s.lastAnswer.Load())) < maxDelay/2:
-			refusal := errcode.Convert(err)
-			refusal.RetryDelay /= retryDelayDivisor
-			return nil, refusal
+			return nil, err
 		}
 		// The replica is silent, as during an election, which must be only a delay.
 	}

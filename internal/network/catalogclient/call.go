@@ -77,7 +77,8 @@ func (c *call) runUntil(ctx context.Context, deadline time.Duration) (isAnswered
 	}
 	for {
 		tryContext := ctx
-		if beginsOperation && c.budget.IsDemoted() {
+		// A commit that a proxy has shed is late too, and would displace one that is not.
+		if (beginsOperation || c.isMutation && c.wasProxied) && c.budget.IsDemoted() {
 			tryContext = rpc.WithPriority(ctx, flow.PriorityRetry)
 		}
 		if err = c.runTry(tryContext, deadline); isAnswer(err) {
