@@ -1,5 +1,5 @@
 // Package process tells the mount what FUSE does not: which processes still hold a file, how a closing one ends, and
-// which system call a thread waits in. Proc reads that from /proc, and no other package of the mount does.
+// which system call a thread waits in. Proc reads that from /proc. No other part of the mount inspects a process.
 //
 // A thread ID is accepted wherever a process ID is, and the reverse.
 package process
