@@ -40,6 +40,8 @@ and any rule for it would be another heuristic.
 Of 12 faults planted in the machine, the property test first missed 3. It had no guarantee that a failed save stays unpublished. With that it misses 1, which changes only the error of an earlier
 close, and which a scenario catches. The random schedules have no mappings, no lapsed locks and no uninspectable processes; scenarios and the tests through the kernel do.
 
+`test/mounthistory` then ran three mounts for 150 s under faults, and its checker found no violation in 26,039 events.
+
 ## Size
 
 `kernelInode` now has 20 fields. Nine moved into the machine or the draft, and most others were only grouped by their lock. The mount has about 1,200

@@ -28,7 +28,7 @@ type diskCacheFlags struct {
 
 func (f *diskCacheFlags) register(command *cobra.Command) {
 	f.size = defaultDiskCacheSize
-	command.Flags().StringVar(&f.directory, "disk-cache", "",
+	command.Flags().StringVar(&f.directory, "cache-directory", "",
 		"local `DIRECTORY` that keeps downloaded blocks for all mounts of this user")
 	command.Flags().Var((*sizeFlag)(&f.size), "disk-cache-size", "`SIZE` from which the disk cache evicts blocks")
 }
@@ -39,10 +39,10 @@ func (f *diskCacheFlags) getOption() cowstore.Option {
 
 func (f *diskCacheFlags) validateForMount(command *cobra.Command, mountPoint string) error {
 	if f.directory == "" && command.Flags().Changed("disk-cache-size") {
-		return newUsageError("--disk-cache-size requires --disk-cache")
+		return newUsageError("--disk-cache-size requires --cache-directory")
 	}
 	if f.directory != "" && limits.ContainsPath(resolveExistingPrefix(mountPoint), resolveExistingPrefix(f.directory)) {
-		return newUsageError("--disk-cache %q is under the mount point", f.directory)
+		return newUsageError("--cache-directory %q is under the mount point", f.directory)
 	}
 	return nil
 }
@@ -59,15 +59,15 @@ func resolveExistingPrefix(path string) string {
 func newWarmCommand(app *application) *cobra.Command {
 	var diskCache diskCacheFlags
 	command := &cobra.Command{
-		Use:   "warm PATH... --disk-cache DIRECTORY",
+		Use:   "warm PATH... --cache-directory DIRECTORY",
 		Short: "Download files and directory trees into a mount's disk cache",
 		Long: `Download files and directory trees into a mount's disk cache.
 Blocks that the cache has are only verified. Symbolic links within a tree are not followed.`,
-		Example: "  cowstore warm /show/textures --disk-cache /var/tmp/cowstore-cache",
+		Example: "  cowstore warm /show/textures --cache-directory /var/tmp/cowstore-cache",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			if diskCache.directory == "" {
-				return newUsageError("--disk-cache must name the directory that the mount uses")
+				return newUsageError("--cache-directory must name the directory that the mount uses")
 			}
 			return app.warmCache(command.Context(), diskCache, paths)
 		},

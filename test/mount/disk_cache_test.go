@@ -43,7 +43,7 @@ func TestDiskCache(t *testing.T) {
 	m, directory := newMount(t, startCluster(t)), filepath.Join(t.TempDir(), "cache")
 	texture := string(clustertest.GenerateContent(size))
 	files := map[string]string{"shot/texture": texture, "shot/assets/small": "small"}
-	flags := []string{"--disk-cache", directory}
+	flags := []string{"--cache-directory", directory}
 	for name, content := range files {
 		m.putContent(name, content)
 	}
@@ -72,14 +72,14 @@ func TestDiskCache(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(directory))
 	var warmed map[string]int
-	m.cluster.RunJSON(t, &warmed, "warm", m.root+"/shot", "--disk-cache", directory)
+	m.cluster.RunJSON(t, &warmed, "warm", m.root+"/shot", "--cache-directory", directory)
 	require.Equal(t, len(files), warmed["file_count"])
 	require.GreaterOrEqual(t, warmed["downloaded_bytes"], size)
 	require.Zero(t, m.measureDownload(files, flags...))
 }
 
 func TestDiskCacheServesThePartsOfABlockThatItHas(t *testing.T) {
-	m, flags := newMount(t, startCluster(t)), []string{"--disk-cache", t.TempDir()}
+	m, flags := newMount(t, startCluster(t)), []string{"--cache-directory", t.TempDir()}
 	original := string(clustertest.GenerateContent(blockSize))
 	m.putContent("original", original)
 	m.update(func(transaction *cowstore.Transaction) error {
@@ -93,7 +93,7 @@ func TestDiskCacheServesThePartsOfABlockThatItHas(t *testing.T) {
 
 func TestDiskCacheUnderTheMountPointIsRefused(t *testing.T) {
 	m := newMount(t, startCluster(t))
-	output, err := m.newCommand("--disk-cache", m.directory+"/cache").CombinedOutput()
+	output, err := m.newCommand("--cache-directory", m.directory+"/cache").CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "is under the mount point")
 }
