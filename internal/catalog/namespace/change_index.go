@@ -65,8 +65,8 @@ func buildIndexRange(reader state.Reader, bounds rangeBounds) (command *catalogp
 	rootKey := protocol.ListFeedKeys("/")[0]
 	positionsByKey := map[uint32][]uint64{}
 	var changeCount, postingCount int
-	for key, record := range changeRecords.Scan(reader, state.NewKey(after+1), nil) {
-		position := key.Uint64(0)
+	for key, record := range changeRecords.Scan(reader, newRecordKey(after+1), nil) {
+		position := decodePosition(key)
 		for _, change := range record.Changes {
 			for changeKey := range protocol.ScanChangeKeys(change) {
 				positions := positionsByKey[changeKey]

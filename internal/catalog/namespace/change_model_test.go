@@ -165,6 +165,10 @@ func (m *historyMachine) checkHistory(t *rapid.T) {
 			})
 			require.Len(t, past, len(saved.tree), "revision %d", saved.revision)
 			for path, file := range saved.tree {
+				if actual := past[path]; file.Type == directoryType && isSameSecond(file.ChangedTime, actual.GetChangedTime()) &&
+					isSameSecond(file.ModifiedTime, actual.ModifiedTime) {
+					actual.ChangedTime, actual.ModifiedTime = file.ChangedTime, file.ModifiedTime
+				}
 				requireEqualMessages(t, file, past[path])
 				require.Equal(t, path, findPastPath(reader, file.Inode, saved.revision))
 			}

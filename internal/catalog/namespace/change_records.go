@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"iter"
 	"time"
 
@@ -18,6 +19,24 @@ const (
 	// maxClockAdjustment bounds how far a change's time is advanced to keep the times in order.
 	maxClockAdjustment = time.Minute
 )
+
+// newRecordKey omits an index of 0. Consecutive keys then differ in their last byte, which the write buffer's hash table
+// keeps in one cache line.
+func newRecordKey(position uint64) state.Key {
+	key := state.NewKey(protocol.GetChangeRevision(position))
+	if index := uint16(position); index != 0 {
+		key = binary.BigEndian.AppendUint16(key, index)
+	}
+	return key
+}
+
+func decodePosition(key state.Key) uint64 {
+	var index uint16
+	if suffix := key[len(state.NewKey(0)):]; len(suffix) > 0 {
+		index = binary.BigEndian.Uint16(suffix)
+	}
+	return protocol.NewChangePosition(key.Uint64(0), uint64(index))
+}
 
 func newChange(kind protocol.Change_Kind, path string, parent uint64, file *protocol.FileInfo) *protocol.Change {
 	return &protocol.Change{
@@ -66,7 +85,7 @@ func (w *entryWriter) storeRecord() {
 	} else if record.Time-clockTime > int64(maxClockAdjustment) {
 		record.ClockTime = clockTime
 	}
-	changeRecords.Put(w.tx, state.NewKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
+	changeRecords.Put(w.tx, newRecordKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
 	w.storedRecordCount++
 	w.historyBytes += record.MetadataBytes
 	w.record, w.itemCount = catalogpb.ChangeRecord{}, 0
@@ -76,7 +95,7 @@ func (w *entryWriter) storeRecord() {
 func scanDueRecords(reader state.Reader) iter.Seq2[state.Key, *catalogpb.ChangeRecordTasks] {
 	return func(yield func(state.Key, *catalogpb.ChangeRecordTasks) bool) {
 		limit, first := purgeBefore.Get(reader), changeLogStart.Get(reader, nil).GetPosition()+1
-		for key, record := range changeTasks.Scan(reader, state.NewKey(first), nil) {
+		for key, record := range changeTasks.Scan(reader, newRecordKey(first), nil) {
 			if record.Epoch >= limit || !yield(key, record) {
 				return
 			}
@@ -94,7 +113,7 @@ func measurePurgeCost(record *catalogpb.ChangeRecordTasks) int {
 
 // purgeChangeRecords purges the due records and the rows that they list. It reports whether none remains.
 func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
-	var start *catalogpb.ChangeLogStart
+	var start catalogpb.ChangeLogStart
 	isFinished = true
 	for key, record := range scanDueRecords(b.tx) {
 		if b.isFull() {
@@ -103,10 +122,10 @@ func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
 		}
 		b.rowCount += measurePurgeCost(record)
 		purgeChangeRecord(b.tx, key, record)
-		start = &catalogpb.ChangeLogStart{Position: key.Uint64(0), Time: record.Time}
+		start.Position, start.Time = decodePosition(key), record.Time
 	}
-	if start != nil {
-		changeLogStart.Put(b.tx, nil, start)
+	if start.Position != 0 {
+		changeLogStart.Put(b.tx, nil, &start)
 	}
 	return isFinished
 }
@@ -114,7 +133,7 @@ func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
 func purgeChangeRecord(tx *state.Tx, key state.Key, record *catalogpb.ChangeRecordTasks) {
 	changeRecords.Delete(tx, key)
 	for _, entryKey := range record.EndedEntries {
-		pastEntries.Delete(tx, newPastEntryKey(entryKey, protocol.GetChangeRevision(key.Uint64(0))))
+		pastEntries.Delete(tx, newPastEntryKey(entryKey, key.Uint64(0)))
 	}
 	for pairs := record.EndedLocations; len(pairs) > 0; pairs = pairs[2:] {
 		pastLocations.Delete(tx, newPastLocationKey(pairs[0], pairs[1]))

@@ -65,6 +65,12 @@ func (w *entryWriter) insertEntry(key state.Key, file *protocol.FileInfo) {
 	entries.Put(w.tx, key, file)
 }
 
+// overwriteTimes is putEntry for a directory whose times have advanced by under a second, and nothing else. It keeps no
+// past row, so a read of the past may show those later times.
+func (w *entryWriter) overwriteTimes(key state.Key, directory *protocol.FileInfo) {
+	entries.Put(w.tx, key, directory)
+}
+
 func (w *entryWriter) deleteEntry(key state.Key) {
 	w.endEntry(key)
 	entries.Delete(w.tx, key)
@@ -94,7 +100,7 @@ func (w *entryWriter) putLocation(file *protocol.FileInfo, location *catalogpb.L
 	if w.keepsHistory() {
 		// An inode that this command has created has no earlier location, and reading an absent row is slow.
 		if file.Inode < w.firstNewID {
-			w.keepPastLocation(file.Inode, locations.Get(w.tx, state.NewKey(file.Inode)))
+			w.keepPastLocation(file.Inode, locations.Get(w.tx, state.NewKey(file.Inode)), w.tx.Revision())
 		}
 		location.StartRevision = w.tx.Revision()
 	}
@@ -102,11 +108,11 @@ func (w *entryWriter) putLocation(file *protocol.FileInfo, location *catalogpb.L
 }
 
 // keepPastLocation ends row, unless it is nil or has ended already.
-func (w *entryWriter) keepPastLocation(inode uint64, row *catalogpb.Location) {
+func (w *entryWriter) keepPastLocation(inode uint64, row *catalogpb.Location, endRevision uint64) {
 	if row == nil || row.EndRevision != 0 {
 		return
 	}
-	if row.EndRevision = w.tx.Revision(); row.StartRevision < row.EndRevision {
+	if row.EndRevision = endRevision; row.StartRevision < row.EndRevision {
 		pastLocations.Put(w.tx, newPastLocationKey(inode, row.StartRevision), row)
 		w.prepareRecord(0)
 		w.record.EndedLocations = append(w.record.EndedLocations, inode, row.StartRevision)
@@ -127,19 +133,38 @@ func (w *entryWriter) trashEntry(location *catalogpb.Location, row *catalogpb.Tr
 	deletion, locationKey := lastID.Increment(w.tx), state.NewKey(row.File.Inode)
 	trashKey := newTrashKey(location, deletion)
 	w.deleteEntry(newEntryKey(location.Parent, location.Name))
-	trash.Put(w.tx, trashKey, row)
 	if w.keepsHistory() {
-		location = locations.Get(w.tx, locationKey)
-		w.keepPastLocation(row.File.Inode, location)
+		row.DeletedRevision = w.tx.Revision()
 		w.prepareRecord(0)
 		w.record.DeletedEntries = append(w.record.DeletedEntries, trashKey)
 	} else {
 		purgeQueue.push(w.tx, row.DeletedEpoch, deletion,
 			&catalogpb.Task{Kind: catalogpb.Task_PURGE_TRASH_ENTRY, Key: trashKey})
 	}
+	trash.Put(w.tx, trashKey, row)
 	// The successor lets the file's inode paths and locks follow it.
-	if w.keepsHistory() || successor != 0 && w.level >= feature.Level2 {
+	switch {
+	case w.keepsHistory() && (row.File.Type == directoryType || successor != 0):
+		location = locations.Get(w.tx, locationKey)
+		if row.File.Type == directoryType {
+			// A walk up from any other inode starts before its deletion, and so does not need the end.
+			w.keepPastLocation(row.File.Inode, location, row.DeletedRevision)
+		}
 		location.Successor = successor
+		locations.Put(w.tx, locationKey, location)
+	case successor != 0 && w.level >= feature.Level2:
+		location.Successor = successor
+		locations.Put(w.tx, locationKey, location)
+	}
+}
+
+// untrashEntry deletes the trash row at key, before its entry is linked again.
+func (w *entryWriter) untrashEntry(key state.Key) {
+	row := deleteTrashRow(w.tx, key)
+	if row.DeletedRevision != 0 && w.keepsHistory() {
+		locationKey := state.NewKey(row.File.Inode)
+		location := locations.Get(w.tx, locationKey)
+		w.keepPastLocation(row.File.Inode, location, row.DeletedRevision)
 		locations.Put(w.tx, locationKey, location)
 	}
 }

@@ -23,9 +23,6 @@ func prefetchOperations(reader state.Reader, command *catalogpb.Commit) {
 		if target := prefetchPath(reader, operation.Path); target != nil && target.file != nil {
 			targetVersion = target.file.Version
 			versions.Has(reader, state.NewKey(targetVersion))
-			if operation.GetRemove() != nil {
-				locations.Has(reader, state.NewKey(target.file.Inode))
-			}
 		}
 		if sourcePath := operation.GetSourcePath(); sourcePath != "" {
 			if source := prefetchPath(reader, sourcePath); source != nil && operation.GetRename() != nil {

@@ -58,7 +58,7 @@ func (e *erasure) addEpochs(firstEpoch, endEpoch uint64) {
 		}
 	}
 	after := searchRecords(e.reader, func(record *catalogpb.ChangeRecordTasks) bool { return record.Epoch >= firstEpoch })
-	for _, record := range changeTasks.Scan(e.reader, state.NewKey(after), nil) {
+	for _, record := range changeTasks.Scan(e.reader, newRecordKey(after), nil) {
 		if record.Epoch >= endEpoch || e.isPartial {
 			return
 		}

@@ -92,8 +92,8 @@ func formatTime(unixNanoseconds int64) string {
 
 // findNextRecord returns the first record from position on, or 0 and nil.
 func findNextRecord(reader state.Reader, position uint64) (uint64, *catalogpb.ChangeRecordTasks) {
-	for key, record := range changeTasks.Scan(reader, state.NewKey(position), nil) {
-		return key.Uint64(0), record
+	for key, record := range changeTasks.Scan(reader, newRecordKey(position), nil) {
+		return decodePosition(key), record
 	}
 	return 0, nil
 }
@@ -151,8 +151,8 @@ func measureText(changes []*protocol.Change) (size int) {
 // scanRecords yields the position and the changes of each record in (after, end].
 func scanRecords(reader state.Reader, after, end uint64) iter.Seq2[uint64, []*protocol.Change] {
 	return func(yield func(uint64, []*protocol.Change) bool) {
-		for key, record := range changeRecords.Scan(reader, state.NewKey(after+1), state.NewKey(end+1)) {
-			if !yield(key.Uint64(0), completeChanges(key.Uint64(0), record)) {
+		for key, record := range changeRecords.Scan(reader, newRecordKey(after+1), newRecordKey(end+1)) {
+			if position := decodePosition(key); !yield(position, completeChanges(position, record)) {
 				return
 			}
 		}

@@ -35,7 +35,7 @@ var (
 
 	pastEntries   = state.NewTable[protocol.FileInfo](200)      // see newPastEntryKey
 	pastLocations = state.NewTable[catalogpb.Location](201)     // see newPastLocationKey
-	changeRecords = state.NewTable[catalogpb.ChangeRecord](202) // position: see protocol.NewChangePosition
+	changeRecords = state.NewTable[catalogpb.ChangeRecord](202) // see newRecordKey
 	// changeTasks is a view of changeRecords that is cheaper to decode.
 	changeTasks    = state.NewTable[catalogpb.ChangeRecordTasks](202)
 	changeLogStart = state.NewTable[catalogpb.ChangeLogStart](203) // none

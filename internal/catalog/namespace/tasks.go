@@ -128,8 +128,8 @@ func deleteRange[Row any](
 
 // purgeTrashEntry does nothing if the entry has been restored.
 func purgeTrashEntry(tx *state.Tx, deletedEpoch uint64, key state.Key) {
-	if file := deleteTrashRow(tx, key); file != nil {
-		purgeInode(tx, deletedEpoch, file)
+	if row := deleteTrashRow(tx, key); row != nil {
+		purgeInode(tx, deletedEpoch, row.File)
 	}
 }
 

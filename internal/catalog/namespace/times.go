@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"bytes"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -33,9 +34,17 @@ func (e *editor) touchDirectory(key state.Key) {
 	if e.level >= feature.Level2 && !bytes.Equal(key, e.lastTouchedKey) {
 		e.lastTouchedKey = key
 		directory := entries.Get(e.tx, key)
+		previousChangedTime, previousModifiedTime := directory.ChangedTime, directory.ModifiedTime
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime
-		e.putEntry(key, directory)
+		if isSameSecond(previousChangedTime, directory.ChangedTime) &&
+			isSameSecond(previousModifiedTime, directory.ModifiedTime) {
+			e.overwriteTimes(key, directory)
+		} else {
+			e.putEntry(key, directory)
+		}
 		e.budget.chargeAttributes(directory)
 	}
 }
+
+func isSameSecond(left, right int64) bool { return left/int64(time.Second) == right/int64(time.Second) }

@@ -57,14 +57,14 @@ func (e *editor) computeKeptBytes(file *protocol.FileInfo, remove *protocol.Remo
 	return min(remove.GetKeptBytes(), file.Root.GetSize())
 }
 
-// deleteTrashRow returns the entry that the row held, or nil if there is no row.
-func deleteTrashRow(tx *state.Tx, key state.Key) *protocol.FileInfo {
+// deleteTrashRow returns the row, or nil if there is none.
+func deleteTrashRow(tx *state.Tx, key state.Key) *catalogpb.TrashEntry {
 	row := trash.Get(tx, key)
 	if row != nil {
 		trash.Delete(tx, key)
 		updateKeptBytes(tx, row.File.Author, row.KeptBytes, 0)
 	}
-	return row.GetFile()
+	return row
 }
 
 // notDeleted is the deletion of a current entry. It is newer than any other.
@@ -133,7 +133,7 @@ func (e *storedEntry) findDeletion() (row *catalogpb.TrashEntry, deletedPath str
 func (e *storedEntry) moveTo(writer *entryWriter, location *catalogpb.Location) {
 	tx := writer.tx
 	if e.trashRow != nil {
-		deleteTrashRow(tx, e.key)
+		writer.untrashEntry(e.key)
 	} else {
 		writer.deleteEntry(e.key)
 	}

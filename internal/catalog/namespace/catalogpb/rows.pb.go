@@ -148,7 +148,7 @@ type Location struct {
 	// successor is the inode of the file that this deleted one was renamed over, or 0.
 	Successor uint64 `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	// The location is current in [start_revision, end_revision). Feature level 3 sets the start when it links the inode,
-	// and the end when it moves or deletes it.
+	// and the end when it moves it, or deletes a directory. See also TrashEntry.deleted_revision.
 	StartRevision uint64 `protobuf:"varint,4,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	// The last rename of a file to this location, or over the file there, at feature level 3.
@@ -239,10 +239,12 @@ type TrashEntry struct {
 	// The path at the time of the deletion. Reading the entry needs a grant for it, wherever its directory moves.
 	Path string `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
 	// The lease that removed the entry, and when. They are 0 for an entry that was replaced or renamed over a file.
-	Lease         uint64 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
-	RemovedTime   int64  `protobuf:"fixed64,6,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lease       uint64 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
+	RemovedTime int64  `protobuf:"fixed64,6,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`
+	// Set from feature level 3 on. The location of a deleted file or symlink has ended then, although its row has no end.
+	DeletedRevision uint64 `protobuf:"varint,7,opt,name=deleted_revision,json=deletedRevision,proto3" json:"deleted_revision,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -313,6 +315,13 @@ func (x *TrashEntry) GetLease() uint64 {
 func (x *TrashEntry) GetRemovedTime() int64 {
 	if x != nil {
 		return x.RemovedTime
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetDeletedRevision() uint64 {
+	if x != nil {
+		return x.DeletedRevision
 	}
 	return 0
 }
@@ -1070,7 +1079,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\x12%\n" +
 	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
 	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12)\n" +
-	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\"\xc5\x01\n" +
+	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\"\xf0\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
@@ -1079,7 +1088,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\x12\x12\n" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
-	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\"\xd7\x02\n" +
+	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\x12)\n" +
+	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\xd7\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
