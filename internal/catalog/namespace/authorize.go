@@ -122,7 +122,7 @@ func authorizeBase(reader state.Reader, permissions access.Permissions, transact
 
 // isVersionForbidden reports whether version exists and no read grant covers its file's last path.
 func isVersionForbidden(reader state.Reader, permissions access.Permissions, version uint64) bool {
-	if permissions.IsAdmin() {
+	if readsTree(permissions, "/") {
 		return false
 	}
 	row := versions.Get(reader, state.NewKey(version))
@@ -133,7 +133,11 @@ func isVersionForbidden(reader state.Reader, permissions access.Permissions, ver
 		return !permissions.Allows(readLevel, path)
 	}
 	// Only pins keep the version, and its file could have been anywhere.
-	return permissions.CheckTree(readLevel, "/") != nil
+	return true
+}
+
+func readsTree(permissions access.Permissions, path string) bool {
+	return permissions.Allows(readLevel, path) && permissions.CheckTree(readLevel, path) == nil
 }
 
 // resolveVisiblePath is resolveCallerPath for a caller who may read path, or for whom it is a directory above a

@@ -31,10 +31,6 @@ func newChangeFilter(paths *inodePaths, permissions access.Permissions, root str
 	}, nil
 }
 
-func readsTree(permissions access.Permissions, path string) bool {
-	return permissions.Allows(readLevel, path) && permissions.CheckTree(readLevel, path) == nil
-}
-
 func (f *changeFilter) isInView(path string) bool {
 	return limits.ContainsPath(f.root, path) && f.permissions.Allows(readLevel, path)
 }
@@ -108,9 +104,10 @@ func (f *changeFilter) projectChange(change *protocol.Change, root string, isFir
 	case file == nil, change.Kind == protocol.Change_ADDED && !f.isReadableNow(file.Inode, ""):
 		return nil
 	}
-	projected := newChange(change.Kind, root, parent, file)
-	projected.IsRecursive = file.Type == directoryType
-	projected.User, projected.Revision, projected.Time = change.User, change.Revision, change.Time
+	projected := &protocol.Change{
+		IsRecursive: file.Type == directoryType, User: change.User, Revision: change.Revision, Time: change.Time,
+	}
+	describeEntry(projected, change.Kind, root, parent, file)
 	return projected
 }
 

@@ -3,6 +3,7 @@ package namespace
 import (
 	"encoding/binary"
 	"iter"
+	"sync"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
@@ -14,7 +15,7 @@ import (
 const (
 	// maxRecordItemCount bounds the changes and tasks of one record, and so the work of reading or purging it.
 	maxRecordItemCount = 128
-	// freeHistoryBytes of a past entry, or of a change's paths, are not charged to the user's metadata.
+	// freeHistoryBytes of a past entry, or of a change's path, are not charged to the user's metadata.
 	freeHistoryBytes = 512
 	// maxClockAdjustment bounds how far a change's time is advanced to keep the times in order.
 	maxClockAdjustment = time.Minute
@@ -38,43 +39,77 @@ func decodePosition(key state.Key) uint64 {
 	return protocol.NewChangePosition(key.Uint64(0), uint64(index))
 }
 
-func newChange(kind protocol.Change_Kind, path string, parent uint64, file *protocol.FileInfo) *protocol.Change {
-	return &protocol.Change{
-		Kind: kind, Path: path, Parent: parent,
-		Type: file.Type, Inode: file.Inode, Version: file.Version, Size: file.Root.GetSize(),
-	}
+// describeEntry sets the fields of change that every kind has.
+func describeEntry(
+	change *protocol.Change, kind protocol.Change_Kind, path string, parent uint64, file *protocol.FileInfo,
+) {
+	change.Kind, change.Path, change.Parent = kind, path, parent
+	change.Type, change.Inode, change.Version, change.Size = file.Type, file.Inode, file.Version, file.Root.GetSize()
 }
 
-func (p *resolvedPath) newChange(kind protocol.Change_Kind) *protocol.Change {
-	return newChange(kind, p.String(), p.getParentInode(), p.file)
+// recordBuilder is a record with reusable memory for its changes and keys.
+type recordBuilder struct {
+	catalogpb.ChangeRecord
+	itemCount int
+	changes   [maxRecordItemCount]protocol.Change
+	keys      []byte
 }
 
-// appendChange adds change to the change log.
-func (w *entryWriter) appendChange(change *protocol.Change) {
-	if w.keepsHistory() {
-		w.prepareRecord(len(change.Path) + len(change.OldPath))
-		w.record.Changes = append(w.record.Changes, change)
-		w.hasOtherThanRemovals = w.hasOtherThanRemovals || change.Kind != protocol.Change_REMOVED
+var recordBuilders = sync.Pool{New: func() any { return new(recordBuilder) }}
+
+func (b *recordBuilder) copyKey(key state.Key) []byte {
+	b.keys = append(b.keys, key...)
+	return b.keys[len(b.keys)-len(key):]
+}
+
+func (b *recordBuilder) release() {
+	clear(b.changes[:len(b.Changes)])
+	b.ChangeRecord = catalogpb.ChangeRecord{
+		EndedEntries: b.EndedEntries[:0], EndedLocations: b.EndedLocations[:0], DeletedEntries: b.DeletedEntries[:0],
+		SupersededVersions: b.SupersededVersions[:0], Changes: b.Changes[:0],
 	}
+	b.itemCount, b.keys = 0, b.keys[:0]
+	recordBuilders.Put(b)
+}
+
+// appendChange adds a change of file to the change log. The caller may set its other fields until the next write.
+func (w *entryWriter) appendChange(
+	kind protocol.Change_Kind, path string, parent uint64, file *protocol.FileInfo,
+) *protocol.Change {
+	if !w.keepsHistory() {
+		return &protocol.Change{}
+	}
+	w.prepareRecord(len(path))
+	change := &w.record.changes[len(w.record.Changes)]
+	describeEntry(change, kind, path, parent, file)
+	w.record.Changes = append(w.record.Changes, change)
+	w.hasOtherThanRemovals = w.hasOtherThanRemovals || kind != protocol.Change_REMOVED
+	return change
+}
+
+// logChange is appendChange for the entry at target.
+func (w *entryWriter) logChange(kind protocol.Change_Kind, target *resolvedPath) *protocol.Change {
+	return w.appendChange(kind, target.String(), target.getParentInode(), target.file)
 }
 
 // prepareRecord makes room in w.record for one item, which keeps itemSize bytes until the record is purged.
 func (w *entryWriter) prepareRecord(itemSize int) {
-	if w.itemCount == maxRecordItemCount {
+	if w.record == nil || w.record.itemCount == maxRecordItemCount {
 		w.storeRecord()
+		w.record = recordBuilders.Get().(*recordBuilder)
 	}
-	w.itemCount++
+	w.record.itemCount++
 	if itemSize > freeHistoryBytes {
 		w.record.MetadataBytes += uint64(itemSize - freeHistoryBytes)
 	}
 }
 
-// storeRecord stores w.record, unless it is empty, and begins the next one.
+// storeRecord stores w.record, unless it is nil.
 func (w *entryWriter) storeRecord() {
-	if w.itemCount == 0 {
+	if w.record == nil {
 		return
 	}
-	record, clockTime := &w.record, w.caller.GetTime()
+	record, clockTime := &w.record.ChangeRecord, w.caller.GetTime()
 	record.Epoch, record.User, record.Time = GetEpoch(w.tx), w.caller.GetUser(), int64(lastChangeTime.Get(w.tx))
 	if record.Time == 0 && firstChangeRevision.Get(w.tx) == 0 {
 		firstChangeRevision.Set(w.tx, w.tx.Revision())
@@ -88,7 +123,8 @@ func (w *entryWriter) storeRecord() {
 	changeRecords.Put(w.tx, newRecordKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
 	w.storedRecordCount++
 	w.historyBytes += record.MetadataBytes
-	w.record, w.itemCount = catalogpb.ChangeRecord{}, 0
+	w.record.release()
+	w.record = nil
 }
 
 // scanDueRecords yields the records that may be purged (R4), oldest first.

@@ -92,9 +92,7 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	editor.linkEntry(target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
 	target.file = directory
-	change := target.newChange(protocol.Change_ADDED)
-	change.IsRecursive = true
-	editor.appendChange(change)
+	editor.logChange(protocol.Change_ADDED, target).IsRecursive = true
 	if err := editor.recordLink(target, pathExtent{}, usage{}, getUsage(tx, directory)); err != nil {
 		return nil, err
 	}

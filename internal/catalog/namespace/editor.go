@@ -107,7 +107,7 @@ func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileI
 		e.budget.chargeAttributes(directory)
 		createdSizes = append(createdSizes, measureMetadata(directory))
 		e.linkEntry(location, directory)
-		e.appendChange(newChange(protocol.Change_ADDED, limits.JoinPath(target.names[:index+1]), location.Parent, directory))
+		e.appendChange(protocol.Change_ADDED, limits.JoinPath(target.names[:index+1]), location.Parent, directory)
 		target.ancestors = append(target.ancestors, directory.Inode)
 	}
 	var added usage
@@ -150,9 +150,8 @@ func (e *editor) removeEntry(target *resolvedPath, remove *protocol.Remove) erro
 		return errcode.NotEmpty.Errorf("directory %q is not empty", target)
 	}
 	e.moveToTrash(target, remove, 0)
-	change := target.newChange(protocol.Change_REMOVED)
+	change := e.logChange(protocol.Change_REMOVED, target)
 	change.IsRecursive = change.Type == directoryType && remove.GetRecursive()
-	e.appendChange(change)
 	return nil
 }
 

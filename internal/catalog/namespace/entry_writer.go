@@ -22,9 +22,8 @@ type entryWriter struct {
 	caller *catalogpb.Caller
 	// firstNewID is the lowest ID that the command can allocate.
 	firstNewID uint64
-	// record has the itemCount changes and tasks that are not stored yet. It follows storedRecordCount others.
-	record            catalogpb.ChangeRecord
-	itemCount         int
+	// record has the changes and tasks that are not stored yet, or is nil. It follows storedRecordCount others.
+	record            *recordBuilder
 	storedRecordCount uint64
 	// historyBytes is the sum of the records' MetadataBytes.
 	historyBytes uint64
@@ -92,7 +91,7 @@ func (w *entryWriter) endEntry(key state.Key) {
 	}
 	pastEntries.PutEncoded(w.tx, newPastEntryKey(key, w.tx.Revision()), encoded)
 	w.prepareRecord(len(encoded))
-	w.record.EndedEntries = append(w.record.EndedEntries, append([]byte(nil), key...))
+	w.record.EndedEntries = append(w.record.EndedEntries, w.record.copyKey(key))
 }
 
 // putLocation ends the earlier location of file, if it has one, and stores location.

@@ -66,32 +66,28 @@ func (e *editor) logOperation(
 	switch {
 	case target.file.Version == previousVersion:
 		if operation.Attributes != nil || operation.GetSetAttributes() != nil {
-			e.appendChange(target.newChange(protocol.Change_ATTRIBUTES))
+			e.logChange(protocol.Change_ATTRIBUTES, target)
 		}
 	case operation.GetRename() != nil:
 	case target.file.Inode == previous.GetInode():
 		for _, user := range e.coauthors {
-			change := target.newChange(protocol.Change_MODIFIED)
-			change.User = user
-			e.appendChange(change)
+			e.logChange(protocol.Change_MODIFIED, target).User = user
 		}
-		e.appendChange(target.newChange(protocol.Change_MODIFIED))
+		e.logChange(protocol.Change_MODIFIED, target)
 	default:
-		change := target.newChange(protocol.Change_ADDED)
+		change := e.logChange(protocol.Change_ADDED, target)
 		change.IsRecursive = change.Type == directoryType && operation.GetRestore() != nil
-		e.appendChange(change)
 	}
 }
 
 func (e *editor) logRename(source, target *resolvedPath) {
 	e.markRenamed(target.file)
-	change := target.newChange(protocol.Change_RENAMED)
+	change := e.logChange(protocol.Change_RENAMED, target)
 	change.OldPath, change.OldParent = source.String(), source.getParentInode()
 	change.IsRecursive = change.Type == directoryType
 	if source.file.Inode != change.Inode {
 		change.OldInode, change.OldVersion = source.file.Inode, source.file.Version
 	}
-	e.appendChange(change)
 }
 
 func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges) error {

@@ -105,9 +105,8 @@ func (e *editor) mergeDirectories(names []string, deleted, existing *storedEntry
 		entry.moveTo(&e.entryWriter, decodeLocation(counterpart.key))
 		updateUsage(e.tx, counterpart.listAncestors(), usage{}, getUsage(e.tx, file))
 		e.touchDirectory(existing.key)
-		change := newChange(protocol.Change_ADDED, limits.JoinPath(childNames), existing.file.Inode, file)
+		change := e.appendChange(protocol.Change_ADDED, limits.JoinPath(childNames), existing.file.Inode, file)
 		change.IsRecursive = file.Type == directoryType
-		e.appendChange(change)
 		movedCount++
 	}
 	return movedCount, nil
