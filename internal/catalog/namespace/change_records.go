@@ -21,8 +21,8 @@ const (
 	maxClockAdjustment = time.Minute
 )
 
-// newRecordKey omits an index of 0. Consecutive keys then differ in their last byte, which the write buffer's hash table
-// keeps in one cache line.
+// newRecordKey omits an index of 0. Consecutive keys then differ in their last byte, which the write buffer's
+// hash table keeps in one cache line.
 func newRecordKey(position uint64) state.Key {
 	key := state.NewKey(protocol.GetChangeRevision(position))
 	if index := uint16(position); index != 0 {

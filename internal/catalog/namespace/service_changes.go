@@ -159,12 +159,18 @@ func scanRecords(reader state.Reader, after, end uint64) iter.Seq2[uint64, []*pr
 	}
 }
 
-// scanRecordsAt is scanRecords for the records at positions.
+// scanRecordsAt is scanRecords for the records at positions, and for those in short gaps between them. It uses no Get,
+// after which the replica would keep every new record in its row cache.
 func scanRecordsAt(reader state.Reader, positions []uint64) iter.Seq2[uint64, []*protocol.Change] {
+	// A seek costs as much as reading about this many records.
+	const maxRevisionGap = 5
 	return func(yield func(uint64, []*protocol.Change) bool) {
-		for _, position := range positions {
-			// After one Get, the replica would keep every new record in its row cache.
-			for _, changes := range scanRecords(reader, position-1, position) {
+		for first, last := 0, 0; first < len(positions); first = last + 1 {
+			last = first
+			for last+1 < len(positions) && protocol.GetChangeRevision(positions[last+1]-positions[last]) <= maxRevisionGap {
+				last++
+			}
+			for position, changes := range scanRecords(reader, positions[first]-1, positions[last]) {
 				if !yield(position, changes) {
 					return
 				}
