@@ -17,3 +17,5 @@ The answer comes from memory. The cost at full size is not measured. Only the le
 replica keeps an old one. A process that is stopped or cut off during the whole replacement still needs a new `catalogs`.
 
 Block servers save the list beside each store, not in `node.toml`, which belongs to the operator.
+
+Since feature level 3 the members are [pushed](forwarding-through-proxies.md#pushes), and the poll remains only as the fallback.
