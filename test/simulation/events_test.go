@@ -59,6 +59,8 @@ var (
 	eventReservedDirectPut     = declareRace("put: a reserved batch is sent to each member")
 	eventBlockRelayed          = declareRace("relay: serves a reader")
 	eventRelayFromRelay        = declareRace("relay: serves another relay")
+	eventProxyQueued           = declareRace("proxy: a request waits for a credit")
+	eventProxyShed             = declareRace("proxy: sheds a request")
 	eventProbeSucceeded        = declareRace("health: a new client publishes and reads")
 	eventIncrementalCycle      = declareRace("mark: incremental cycle")
 	eventFullPass              = declareRace("mark: full pass after the first release")

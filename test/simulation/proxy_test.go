@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -74,10 +76,19 @@ func (s *simulation) addProxy() {
 
 func (h *host) startProxy(rack string) {
 	process, identity := h.process, rpc.Peer{Name: h.name, Role: rpc.RoleServer, Kind: rpc.KindProxy}
+	caller := h.network.NewCaller(process, identity)
+	if h.hasSmallWindows {
+		caller = smallWindowCaller{caller, map[string][]byte{}}
+	}
 	server := proxy.New(proxy.Options{
-		Scheduler: process, Logger: h.newLogger(process), Identity: identity, Caller: h.network.NewCaller(process, identity),
+		Scheduler: process, Logger: h.newLogger(process), Identity: identity, Caller: caller,
 		CatalogAddresses: catalogAddresses,
 	})
+	process.AfterExit = func() {
+		queues := server.GetQueueStatistics()
+		h.countEventIf(queues["read"].WaitTime+queues["write"].WaitTime > 0, eventProxyQueued)
+		h.countEventIf(queues["read"].ShedCount+queues["write"].ShedCount > 0, eventProxyShed)
+	}
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	mux.Wrap(h.newMethodFaultWrapper(h.name))
@@ -98,6 +109,32 @@ func (h *host) startProxy(rack string) {
 			process.Sleep(max(registrationInterval, 4*h.pollInterval))
 		}
 	})
+}
+
+// smallWindowCaller reduces a proxy's windows to one credit, so that a few clients fill its queues.
+type smallWindowCaller struct {
+	rpc.Caller
+	// grantedWindows has the last response of each replica, which answers a poll at once unless that is the request.
+	grantedWindows map[string][]byte
+}
+
+func (c smallWindowCaller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	if method != protocol.AwaitCredits.Descriptor {
+		return c.Caller.Call(ctx, address, method, body, payload)
+	}
+	if len(body) > 0 {
+		body = c.grantedWindows[address]
+	}
+	response, err := c.Caller.Call(ctx, address, method, body, payload)
+	if err != nil {
+		return response, err
+	}
+	c.grantedWindows[address] = response.Body
+	windows := decodeMessage[protocol.CreditWindows](response.Body)
+	windows.Sizes = slices.Repeat([]int64{1}, len(windows.Sizes))
+	return rpc.Message{Body: mustSucceed(proto.Marshal(windows))}, nil
 }
 
 // formatProxyName includes a port, because a name is also an address, and the catalog validates those of proxies.

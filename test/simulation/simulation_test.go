@@ -67,6 +67,7 @@ type simulation struct {
 	pollInterval                      time.Duration
 	maxShardVersions, maxBufferedKeys int
 	rackCount, replicasPerStore       int
+	hasSmallWindows                   bool
 	initialProxyCount                 int
 	// A small storeCapacity causes frequent compaction and rebalancing.
 	storeCapacity int64
@@ -84,6 +85,7 @@ func getSettings() settings.Settings {
 // runSeed runs one simulation. logOutput may be nil.
 func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
 	s := newSimulation(seed, logOutput)
+	s.hasSmallWindows = seed%3 == 0
 	return s.runScenario(s.runPhases)
 }
 

@@ -93,9 +93,10 @@ func startCluster(t *testing.T) *cluster {
 	}
 }
 
+// countDownNodes omits proxies: only the status depends on them, so the leader takes 9 s to notice a silent one.
 func countDownNodes(status *protocol.ClusterStatus) (count int) {
 	for _, node := range status.Nodes {
-		if !node.Up {
+		if !node.Up && node.Role != protocol.ProxyRole {
 			count++
 		}
 	}

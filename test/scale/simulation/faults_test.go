@@ -2,9 +2,13 @@
 
 package simulation
 
-import "github.com/stretchr/testify/require"
+import (
+	"strings"
 
-// faults never end. Each returns the number of nodes that the leader must then report as down.
+	"github.com/stretchr/testify/require"
+)
+
+// faults never end. Each returns the number of servers that the leader must then report as down.
 var faults = map[string]func(*cluster) (downCount int){
 	"kill-leader":      func(c *cluster) int { return killHosts(c.requireLeader()) },
 	"cut-off-leader":   func(c *cluster) int { return cutOffHosts(c.requireLeader()) },
@@ -33,7 +37,7 @@ func killHosts(hosts ...*host) int {
 	for _, killed := range hosts {
 		killed.kill()
 	}
-	return len(hosts)
+	return countServers(hosts)
 }
 
 // cutOffHosts makes the hosts silent, as a pause does.
@@ -41,5 +45,14 @@ func cutOffHosts(hosts ...*host) int {
 	for _, silenced := range hosts {
 		silenced.isCutOff.Store(true)
 	}
-	return len(hosts)
+	return countServers(hosts)
+}
+
+func countServers(hosts []*host) (count int) {
+	for _, counted := range hosts {
+		if !strings.HasPrefix(counted.name, "proxy-") {
+			count++
+		}
+	}
+	return count
 }
