@@ -1,5 +1,3 @@
-//go:build measurements
-
 package simulation
 
 import (
