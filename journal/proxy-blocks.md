@@ -34,6 +34,12 @@ any failure would instead send all clients to the servers when those return from
 
 **Admission** is in [retry-policy.md](retry-policy.md). A window sized by latency alone, as for the catalog, would shrink on hard disks, whose cold walks take 30 ms unloaded.
 
+## Cold nodes on hard disks
+
+A read of a patched clone took 3.0 seeks after a restart, although one put had written its root directly after its leaf. A store now looks up the rows
+before a node that is not in the page cache, and reads up to 128 KiB of them with it. That gave 2.0, the least, without a change of format. Rejected by reasoning:
+writing the root first, which saves the seek only if no other request comes between the two. A path that several puts wrote still takes a seek for each.
+
 ## Not done
 
 - `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.

@@ -127,6 +127,9 @@ func (s *Server) readWholeBlock(
 		return block.Pointer{}, nil, err
 	}
 	requested.User = rpc.GetPeer(ctx).GetPrincipal()
+	if node, err := requested.readNodeRun(ctx); node != nil || err != nil {
+		return requested.getPointer(), node, err
+	}
 	pointer, content, err := requested.store.ReadWhole(ctx, requested.ReadRequest)
 	return pointer, content, s.handleReadError(requested, err)
 }
@@ -134,8 +137,23 @@ func (s *Server) readWholeBlock(
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
 	requested.ReserveMemory = func(size int) error { return rpc.ReserveResponse(ctx, size) }
 	requested.User = rpc.GetPeer(ctx).GetPrincipal()
+	if node, err := requested.readNodeRun(ctx); node != nil || err != nil {
+		return node, err
+	}
 	content, err := requested.store.Read(ctx, requested.ReadRequest)
 	return content, s.handleReadError(requested, err)
+}
+
+// readNodeRun returns neither content nor an error unless the block is a tree node that shares its seek with others.
+func (r requestedBlock) readNodeRun(ctx context.Context) (*buffer.Buffer, error) {
+	if !r.encoded.IsNode || !r.IsWhole() || r.IsCheck {
+		return nil, nil
+	}
+	node, err := r.store.ReadNodeRun(ctx, r.ReadRequest)
+	if node == nil {
+		return nil, err
+	}
+	return buffer.Wrap(node), nil
 }
 
 // handleReadError requests the repair of a damaged block, and returns the error for the client. err may be nil.
