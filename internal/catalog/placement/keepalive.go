@@ -30,7 +30,7 @@ func (s *Service) handleKeepaliveSummary(
 			answer := &protocol.KeepaliveAnswer{Status: protocol.KeepaliveAnswer_OUTDATED}
 			server := s.clusterMap.serversByName[keepalive.Name]
 			if s.recordKeepalive(server, keepalive, arrivalTime-time.Duration(max(keepalive.Age, 0))) {
-				if keepalive.ViewVersion == view.version && !server.hasAssignmentsAfter(keepalive.MapVersion) &&
+				if keepalive.ViewVersion == view.version && !server.hasChangesAfter(keepalive.MapVersion) &&
 					!keepalive.HasOverdueHeartbeat {
 					answer.Status = protocol.KeepaliveAnswer_CURRENT
 				}
@@ -69,11 +69,12 @@ func (s *Service) recordKeepalive(server *serverEntry, keepalive *protocol.Keepa
 	return true
 }
 
-func (e *serverEntry) hasAssignmentsAfter(mapVersion uint64) bool {
+// hasChangesAfter includes the server's own row, from which a store may have been taken.
+func (e *serverEntry) hasChangesAfter(mapVersion uint64) bool {
 	for _, store := range e.stores {
 		if store.assignmentVersion > mapVersion {
 			return true
 		}
 	}
-	return false
+	return e.row.Version > mapVersion
 }
