@@ -46,3 +46,15 @@ close, and which a scenario catches. The random schedules have no mappings, no l
 
 `kernelInode` now has 20 fields. Nine moved into the machine or the draft, and most others were only grouped by their lock. The mount has about 1,200
 more lines than before, although the removal of level 1 took 260 out of it: actions, exported queries and their comments.
+
+## Cost
+
+The mount's CPU time in ms, before and after this change and the paged listing, in three alternating runs on a shared 32-core VM at a load of about 100. The noise exceeds any
+difference, so a cost of 10% on writes, or of 30% on small saves, is not ruled out. A quiet machine should repeat this.
+
+| work | before | after |
+| --- | --- | --- |
+| 300 writes of 1 MiB | 1,220, 1,410, 1,500 | 1,370, 1,540, 1,490 |
+| 25,000 writes of 4 KiB | 2,850, 1,980, 1,750 | 1,950, 2,100, 1,920 |
+| 300 small saves | 2,960, 1,700, 1,600 | 1,560, 2,180, 2,110 |
+| a read of 300 MiB | 980, 920, 870 | 880, 910, 880 |
