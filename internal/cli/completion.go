@@ -25,7 +25,7 @@ const (
 var storedPathArguments = map[string][]int{
 	"put": {1}, "get": {0},
 	"clone": nil, "patch": nil, "stat": nil, "ls": nil, "mkdir": nil, "mv": nil, "rm": nil,
-	"history": nil, "log": nil, "restore": nil, "diff": nil, "du": nil, "verify": nil, "warm": nil,
+	"history": nil, "log": nil, "purge": nil, "restore": nil, "diff": nil, "du": nil, "verify": nil, "warm": nil,
 }
 
 func (a *application) registerPathCompletions(root *cobra.Command) {

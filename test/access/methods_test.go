@@ -33,7 +33,7 @@ var methodsByCallers = map[string]string{
 	"user admin catalog unlisted":                            `GetWritablePartitions`,
 	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
-		ConfigureGC RunGC ListVersions
+		ConfigureGC RunGC ListVersions Purge
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,

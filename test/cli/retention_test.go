@@ -60,3 +60,34 @@ func TestQuotaBoundsRetainedVersionsUntilRetentionIsLoweredByForce(t *testing.T)
 	require.Eventually(t, func() bool { return getRetainedBytes() == 0 }, clustertest.Timeout, clustertest.Timeout/1000)
 	cluster.MustRun(t, refusedPut...)
 }
+
+func TestPurgeFreesTheHistoryOfOnePath(t *testing.T) {
+	t.Parallel()
+	cluster, userConfig := startRetainingCluster(t), filepath.Join(t.TempDir(), "mira.toml")
+	cluster.MustRun(t, "user", "add", "mira", "--output", userConfig)
+	cluster.MustRun(t, "grant", "mira", "write", "/")
+	contents := map[string][]byte{}
+	for _, path := range []string{"/shot/replaced", "/shot/d/deleted", "/shot/cloned", "/other"} {
+		contents[path] = clustertest.GenerateContent(4 * blockSize)
+		putContent(t, cluster, path, contents[path])
+	}
+	current := putContent(t, cluster, "/shot/replaced", []byte("new"), "--force")
+	cluster.MustRun(t, "clone", "/shot/cloned", "/clone")
+	cluster.MustRun(t, "rm", "-r", "/shot/d", "/shot/cloned", "/other")
+
+	cluster.MustFail(t, exitRefused, "purge", "/shot", "--config", userConfig)
+	cluster.MustFail(t, exitNotFound, "purge", "/missing")
+	require.JSONEq(t, fmt.Sprintf(`{"path": "/shot", "version_count": 3, "logical_bytes": %d}`, 12*blockSize),
+		cluster.MustRun(t, "purge", "/shot", "--json"))
+	require.Equal(t, []fileInfo{current}, runJSON[[]fileInfo](t, cluster, "history", "/shot/replaced"))
+	cluster.MustFail(t, exitNotFound, "restore", "/shot/d/deleted")
+	require.Eventually(t, func() bool {
+		return runJSON[struct {
+			FreedBytes int `json:"freed_bytes"`
+		}](t, cluster, "gc", "status").FreedBytes >= 3*8*blockSize
+	}, clustertest.Timeout, clustertest.Timeout/1000)
+	cluster.MustRun(t, "restore", "/other")
+	requireContent(t, cluster, contents["/other"], "/other")
+	requireContent(t, cluster, contents["/shot/cloned"], "/clone")
+	cluster.MustRun(t, "verify", "--data")
+}

@@ -199,7 +199,7 @@ func (f *fixture) runEveryCommand() {
 		require.NoError(f.t, err)
 	}
 	runCommands(
-		"restore -r /tree", "gc pause", "gc run --dry-run", "gc resume",
+		"restore -r /tree", "purge /copy", "gc pause", "gc run --dry-run", "gc resume",
 		"catalog backup-schedule --directory DIRECTORY", "config set retention=0 --force",
 	)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")

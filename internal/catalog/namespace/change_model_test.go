@@ -34,6 +34,7 @@ func TestChangeLogAndPastRowsMatchCopies(t *testing.T) {
 			"commit four operations":   func(t *rapid.T) { m.commitOperations(t, 4) },
 			"clone directory":          m.cloneDirectory,
 			"merge patch":              m.mergePatch,
+			"purge path":               m.purgePath,
 			"extend index":             m.extendIndex,
 			"advance epoch":            func(*rapid.T) { m.client.advanceEpochs(1, m.client) },
 			"":                         m.checkHistory,
@@ -138,6 +139,26 @@ func (m *historyMachine) cloneDirectory(t *rapid.T) {
 func (m *historyMachine) extendIndex(t *rapid.T) {
 	bounds := rangeBounds{minChangeCount: 1, maxPostingCount: rapid.IntRange(1, 20).Draw(t, "posting count")}
 	require.NoError(t, m.client.indexChanges(m.client.ctx, bounds))
+}
+
+// purgePath changes neither the tree nor its past and its log.
+func (m *historyMachine) purgePath(t *rapid.T) {
+	c, root := m.client, rapid.OneOf(rapid.Just("/"), pathGenerator).Draw(t, "root")
+	isBelowRoot := func(file *protocol.FileInfo) bool { return limits.ContainsPath(root, file.Path) }
+	describeVersions := func(isOmitted func(*protocol.FileInfo) bool) (versions []uint64) {
+		for _, file := range slices.DeleteFunc(c.listPages(c.ListVersions, "/"), isOmitted) {
+			versions = append(versions, file.Version)
+		}
+		return versions
+	}
+	expected := describeVersions(func(file *protocol.FileInfo) bool {
+		return isBelowRoot(file) && m.getCurrent()[file.Path].GetVersion() != file.Version
+	})
+	if _, err := c.Purge(c.ctx, &protocol.PurgeRequest{Path: root}); err != nil {
+		require.ErrorIs(t, err, errcode.NotFound)
+	}
+	require.Equal(t, expected, describeVersions(func(*protocol.FileInfo) bool { return false }))
+	c.requireExactUserUsage()
 }
 
 func (m *historyMachine) mergePatch(t *rapid.T) {

@@ -175,13 +175,13 @@ func purgeChangeRecord(tx *state.Tx, key state.Key, record *catalogpb.ChangeReco
 		pastLocations.Delete(tx, newPastLocationKey(pairs[0], pairs[1]))
 	}
 	for _, version := range record.SupersededVersions {
-		purgeVersion(tx, version)
+		expireVersion(tx, version)
 	}
 	for _, trashKey := range record.DeletedEntries {
 		purgeTrashEntry(tx, record.Epoch, trashKey)
 	}
 	for _, charge := range record.Turnover {
-		refundTurnover(tx, charge)
+		refundTurnover(tx, charge, key.Uint64(0))
 	}
 	if record.MetadataBytes > 0 {
 		refundMetadataBytes(tx, record.User, record.MetadataBytes)

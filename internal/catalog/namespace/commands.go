@@ -35,7 +35,8 @@ var (
 
 	relinkCommand = state.NewCommand[catalogpb.RelinkEntries, protocol.Empty](33, "RelinkEntries")
 
-	indexChangesCommand = state.NewCommand[catalogpb.IndexChanges, protocol.Empty](200, "IndexChanges")
+	indexChangesCommand   = state.NewCommand[catalogpb.IndexChanges, protocol.Empty](200, "IndexChanges")
+	retireVersionsCommand = state.NewCommand[catalogpb.RetireVersions, protocol.PurgeResponse](201, "RetireVersions")
 )
 
 // RegisterCommands adds the catalog's commands to machine.
@@ -60,6 +61,7 @@ func RegisterCommands(machine *state.Machine) {
 	finishCloneCommand.Register(machine, applyFinishDirectoryClone)
 	relinkCommand.Register(machine, applyRelinkEntries)
 	indexChangesCommand.Register(machine, applyIndexChanges)
+	retireVersionsCommand.Register(machine, applyRetireVersions)
 }
 
 // Initialize creates the root directory and the settings, at the newest level. Equal settings give equal states.

@@ -141,6 +141,7 @@ func (f *fixture) requireEmptyNamespace() {
 	require.Zero(f.t, countRows(f, versionRoots))
 	require.Zero(f.t, countRows(f, directoryClones))
 	require.Zero(f.t, countRows(f, purgeQueue.tasks))
+	require.Zero(f.t, countRows(f, releaseQueue.tasks))
 	require.Zero(f.t, countRows(f, pastEntries))
 	require.Zero(f.t, countRows(f, pastLocations))
 	require.Zero(f.t, countRows(f, changeRecords))

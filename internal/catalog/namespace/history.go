@@ -113,7 +113,7 @@ func (h history) scanInodeVersions(newest *protocol.FileInfo, firstVersion uint6
 		firstRetainedEpoch := retiredBefore.Get(h.reader)
 		for version != 0 && h.budget.chargeSteps(1) {
 			row := versions.Get(h.reader, state.NewKey(version))
-			if row.GetInode() != newest.Inode || row.SupersededEpoch < firstRetainedEpoch ||
+			if row.GetInode() != newest.Inode || row.SupersededEpoch < firstRetainedEpoch || row.IsRetiredEarly ||
 				!yield(h.describeVersion(newest, version, row)) {
 				return
 			}

@@ -46,9 +46,12 @@ func pinVersion(tx *state.Tx, version uint64) bool {
 }
 
 func unpinVersion(tx *state.Tx, version uint64) {
-	if addPinCount(tx, version, -1) == 0 && versions.Get(tx, state.NewKey(version)).PurgeDeferred {
+	if addPinCount(tx, version, -1) != 0 {
+		return
+	}
+	if row := versions.Get(tx, state.NewKey(version)); row.PurgeDeferred {
 		// Every lease observed the retirement before the purge was deferred, and observed epochs never fall (R4).
-		purgeVersion(tx, version)
+		purgeVersion(tx, version, row)
 	}
 }
 

@@ -129,25 +129,33 @@ func (e *editor) settleTurnover() error {
 			continue
 		}
 		charge.Path = affected.quota.Path
-		updateTurnover(e.tx, charge, addSaturated)
+		addTurnover(e.tx, charge)
 		e.prepareRecord(len(charge.Path))
 		e.record.Turnover = append(e.record.Turnover, charge)
 	}
 	return nil
 }
 
-func refundTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover) {
-	updateTurnover(tx, charge, func(sum, part uint64) uint64 { return sum - min(sum, part) })
+func addTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover) {
+	key := newQuotaKey(charge.Path)
+	row := quotaTurnover.Get(tx, key)
+	quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{
+		ArrivedBytes:   addSaturated(row.GetArrivedBytes(), charge.ArrivedBytes),
+		DisplacedBytes: addSaturated(row.GetDisplacedBytes(), charge.DisplacedBytes),
+		ResetRevision:  row.GetResetRevision(),
+	})
 }
 
-func updateTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover, combine func(sum, part uint64) uint64) {
+// refundTurnover undoes the addTurnover of revision.
+func refundTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover, revision uint64) {
 	key := newQuotaKey(charge.Path)
-	previous := quotaTurnover.Get(tx, key)
-	row := &catalogpb.QuotaTurnover{
-		ArrivedBytes:   combine(previous.GetArrivedBytes(), charge.ArrivedBytes),
-		DisplacedBytes: combine(previous.GetDisplacedBytes(), charge.DisplacedBytes),
+	row := quotaTurnover.Get(tx, key)
+	if row == nil || revision <= row.ResetRevision {
+		return
 	}
-	if row.SizeVT() > 0 {
+	row.ArrivedBytes -= min(row.ArrivedBytes, charge.ArrivedBytes)
+	row.DisplacedBytes -= min(row.DisplacedBytes, charge.DisplacedBytes)
+	if row.ArrivedBytes+row.DisplacedBytes > 0 {
 		quotaTurnover.Put(tx, key, row)
 	} else {
 		quotaTurnover.Delete(tx, key)

@@ -78,7 +78,7 @@ func (e *erasure) admitItem() bool {
 }
 
 func (e *erasure) addVersion(version uint64) {
-	if e.admitItem() {
+	if isVersionRetained(e.reader, version) && e.admitItem() {
 		e.versionCount++
 		e.sizeBytes = addSaturated(e.sizeBytes, GetVersionRoot(e.reader, version).GetSize())
 	}

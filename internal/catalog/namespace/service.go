@@ -93,6 +93,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListChanges, s.ListChanges)
 	rpc.Handle(mux, protocol.ListChangeKeys, s.ListChangeKeys)
 	rpc.Handle(mux, protocol.ReadChangeFeeds, s.ReadChangeFeeds)
+	rpc.Handle(mux, protocol.Purge, s.Purge)
 	rpc.Handle(mux, protocol.Commit, s.Commit)
 	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)
 	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)

@@ -43,7 +43,7 @@ func (s *Service) listFamilyVersions(
 				break
 			}
 			row := versions.Get(reader, state.NewKey(root.Version))
-			if row == nil || row.PurgeDeferred || row.SupersededEpoch != 0 && row.SupersededEpoch < retiredBefore.Get(reader) {
+			if !isRowRetained(reader, row) || row.PurgeDeferred {
 				continue
 			}
 			// A root is the capability to read its version.

@@ -17,24 +17,8 @@ import (
 // in depth-first order. The page token is the next version followed by its path. A page may be empty.
 func (s *Service) ListVersions(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
-		path, err := resolvePath(reader, request.Path)
-		if err != nil {
-			return nil, err
-		}
-		walk := versionWalk{history: newPeerHistory(ctx, reader), names: path.names}
-		walk.omitsAttributes = true
-		inodes := slices.Collect(walk.scanInodes(path.names))
-		var start walkPosition
-		if len(request.PageToken) > 0 {
-			start, err = decodeWalkToken(request.PageToken, len(path.names))
-		} else if len(inodes) == 0 {
-			err = path.newNotFoundError()
-		}
-		if err != nil {
-			return nil, err
-		}
-		token := walk.visitPath(slices.Values(inodes), start)
-		return &protocol.ListResponse{Files: walk.page.files, NextPageToken: token}, nil
+		walk := versionWalk{history: newPeerHistory(ctx, reader)}
+		return walk.readPage(request)
 	})
 }
 
@@ -45,6 +29,28 @@ type versionWalk struct {
 	names     []string
 	page      listPage
 	pathCount int
+	// observeFile, if set, is called for each file whose newest version is in the page.
+	observeFile func(*storedEntry)
+}
+
+func (w *versionWalk) readPage(request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	path, err := resolvePath(w.reader, request.Path)
+	if err != nil {
+		return nil, err
+	}
+	w.names, w.omitsAttributes = path.names, true
+	inodes := slices.Collect(w.scanInodes(path.names))
+	var start walkPosition
+	if len(request.PageToken) > 0 {
+		start, err = decodeWalkToken(request.PageToken, len(path.names))
+	} else if len(inodes) == 0 {
+		err = path.newNotFoundError()
+	}
+	if err != nil {
+		return nil, err
+	}
+	token := w.visitPath(slices.Values(inodes), start)
+	return &protocol.ListResponse{Files: w.page.files, NextPageToken: token}, nil
 }
 
 // walkPosition is a version of a relative path. The zero value is the newest version of the path itself.
@@ -131,9 +137,15 @@ func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion ui
 	if w.pathCount > pageEntryCount {
 		return w.encodeToken(0)
 	}
-	for _, file := range w.scanVersions(inodes, firstVersion) {
-		if file.Type == fileType && !w.page.addFile(limits.JoinPath(w.names), file) {
+	for entry, file := range w.scanVersions(inodes, firstVersion) {
+		if file.Type != fileType {
+			continue
+		}
+		if !w.page.addFile(limits.JoinPath(w.names), file) {
 			return w.encodeToken(file.Version)
+		}
+		if w.observeFile != nil && file.Version == entry.file.Version {
+			w.observeFile(entry)
 		}
 	}
 	return nil

@@ -49,6 +49,8 @@ var (
 	leaseQueue = newQueue(21) // epoch after which the task is due, lease
 	rootQueue  = newQueue(22) // purged revision, version
 	dirtyQueue = newQueue(23) // cycle, family
+
+	releaseQueue = newQueue(209) // epoch from which the version is retired early, version
 )
 
 // The counters.

@@ -32,6 +32,7 @@ func listShortQueues(reader state.Reader) []limitedQueue {
 		{leaseQueue, GetEpoch(reader)},
 		{dirtyQueue, dirtyTrimmedBefore.Get(reader)},
 		{rootQueue, cmp.Or(markingRevision.Get(reader), reader.Revision())},
+		{releaseQueue, minimumObservedEpoch.Get(reader)},
 	}
 }
 
@@ -85,7 +86,14 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	switch task.Kind {
 	case catalogpb.Task_NONE:
 	case catalogpb.Task_PURGE_VERSION:
-		purgeVersion(b.tx, subject)
+		expireVersion(b.tx, subject)
+	case catalogpb.Task_PURGE_RETIRED_VERSION:
+		// A version that was already waiting for its last pin may be gone.
+		if row := versions.Get(b.tx, state.NewKey(subject)); row != nil {
+			purgeVersion(b.tx, subject, row)
+		}
+	case catalogpb.Task_DELETE_LOCATION:
+		locations.Delete(b.tx, task.Key)
 	case catalogpb.Task_PURGE_TRASH_ENTRY:
 		purgeTrashEntry(b.tx, position, task.Key)
 	case catalogpb.Task_PURGE_DIRECTORY:
@@ -140,7 +148,7 @@ func purgeInode(tx *state.Tx, deletedEpoch uint64, file *protocol.FileInfo) {
 	refundMetadata(tx, file)
 	switch file.Type {
 	case fileType:
-		purgeVersion(tx, file.Version)
+		expireVersion(tx, file.Version)
 	case directoryType:
 		directoryUsage.Delete(tx, state.NewKey(file.Inode))
 		queueDirectoryPurge(tx, deletedEpoch, file.Inode)
@@ -154,10 +162,16 @@ func queueDirectoryPurge(tx *state.Tx, deletedEpoch, inode uint64) {
 	})
 }
 
+// expireVersion purges a version whose retention has passed, unless the purge command has taken it over.
+func expireVersion(tx *state.Tx, version uint64) {
+	if row := versions.Get(tx, state.NewKey(version)); row != nil && !row.IsRetiredEarly {
+		purgeVersion(tx, version, row)
+	}
+}
+
 // purgeVersion purges a version whose retirement every live lease has observed, unless one pins it (R4).
-func purgeVersion(tx *state.Tx, version uint64) {
+func purgeVersion(tx *state.Tx, version uint64, row *catalogpb.Version) {
 	key := state.NewKey(version)
-	row := versions.Get(tx, key)
 	if isPinned(tx, version, row) {
 		row.PurgeDeferred = true
 		versions.Put(tx, key, row)

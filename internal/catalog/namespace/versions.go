@@ -22,8 +22,13 @@ func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64
 }
 
 func isVersionRetained(reader state.Reader, version uint64) bool {
-	row := versions.Get(reader, state.NewKey(version))
-	return row != nil && (row.SupersededEpoch == 0 || row.SupersededEpoch >= retiredBefore.Get(reader))
+	return isRowRetained(reader, versions.Get(reader, state.NewKey(version)))
+}
+
+// isRowRetained is also true for the newest version of an inode, unless the purge command has retired it.
+func isRowRetained(reader state.Reader, row *catalogpb.Version) bool {
+	return row != nil && !row.IsRetiredEarly &&
+		(row.SupersededEpoch == 0 || row.SupersededEpoch >= retiredBefore.Get(reader))
 }
 
 // checkBase requires that root may reference the blocks of baseVersion (R6).

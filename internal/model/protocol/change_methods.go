@@ -17,3 +17,6 @@ var (
 	ReadChangeFeeds = rpc.NewMethod[ReadChangeFeedsRequest, ReadChangeFeedsResponse](
 		403, "ReadChangeFeeds", rpc.RoleServer, rpc.KindProxy)
 )
+
+// Purge is served by the catalog leader. Repeating it is harmless.
+var Purge = rpc.NewMethod[PurgeRequest, PurgeResponse](404, "Purge", rpc.RoleAdmin)

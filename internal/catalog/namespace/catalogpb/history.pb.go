@@ -273,8 +273,10 @@ type QuotaTurnover struct {
 	ArrivedBytes uint64 `protobuf:"varint,2,opt,name=arrived_bytes,json=arrivedBytes,proto3" json:"arrived_bytes,omitempty"`
 	// Overwritten, truncated or deleted.
 	DisplacedBytes uint64 `protobuf:"varint,3,opt,name=displaced_bytes,json=displacedBytes,proto3" json:"displaced_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the table: the purge command has removed the records up to this revision from the sums.
+	ResetRevision uint64 `protobuf:"varint,4,opt,name=reset_revision,json=resetRevision,proto3" json:"reset_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaTurnover) Reset() {
@@ -324,6 +326,13 @@ func (x *QuotaTurnover) GetArrivedBytes() uint64 {
 func (x *QuotaTurnover) GetDisplacedBytes() uint64 {
 	if x != nil {
 		return x.DisplacedBytes
+	}
+	return 0
+}
+
+func (x *QuotaTurnover) GetResetRevision() uint64 {
+	if x != nil {
+		return x.ResetRevision
 	}
 	return 0
 }
@@ -524,6 +533,121 @@ func (x *IndexChanges) GetRows() []*ChangeIndexRow {
 	return nil
 }
 
+// RetireVersions ends the retention of versions that the leader has found in a scan, which may be stale.
+type RetireVersions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Items []*RetireVersions_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
+	// If set, nothing is retained at or below this path any more.
+	PurgedPath    string `protobuf:"bytes,2,opt,name=purged_path,json=purgedPath,proto3" json:"purged_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireVersions) Reset() {
+	*x = RetireVersions{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireVersions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireVersions) ProtoMessage() {}
+
+func (x *RetireVersions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireVersions.ProtoReflect.Descriptor instead.
+func (*RetireVersions) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RetireVersions) GetItems() []*RetireVersions_Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *RetireVersions) GetPurgedPath() string {
+	if x != nil {
+		return x.PurgedPath
+	}
+	return ""
+}
+
+type RetireVersions_Item struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// For the last version of a deleted file, one of these is the key of the row that has the file.
+	TrashKey      []byte `protobuf:"bytes,2,opt,name=trash_key,json=trashKey,proto3" json:"trash_key,omitempty"`
+	EntryKey      []byte `protobuf:"bytes,3,opt,name=entry_key,json=entryKey,proto3" json:"entry_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireVersions_Item) Reset() {
+	*x = RetireVersions_Item{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireVersions_Item) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireVersions_Item) ProtoMessage() {}
+
+func (x *RetireVersions_Item) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireVersions_Item.ProtoReflect.Descriptor instead.
+func (*RetireVersions_Item) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *RetireVersions_Item) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RetireVersions_Item) GetTrashKey() []byte {
+	if x != nil {
+		return x.TrashKey
+	}
+	return nil
+}
+
+func (x *RetireVersions_Item) GetEntryKey() []byte {
+	if x != nil {
+		return x.EntryKey
+	}
+	return nil
+}
+
 var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
@@ -551,11 +675,12 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
-	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"q\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\x98\x01\n" +
 	"\rQuotaTurnover\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
-	"\x0fdisplaced_bytes\x18\x03 \x01(\x04R\x0edisplacedBytes\"@\n" +
+	"\x0fdisplaced_bytes\x18\x03 \x01(\x04R\x0edisplacedBytes\x12%\n" +
+	"\x0ereset_revision\x18\x04 \x01(\x04R\rresetRevision\"@\n" +
 	"\x0eChangeLogStart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\"\xa2\x01\n" +
@@ -568,7 +693,15 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\fIndexChanges\x12)\n" +
 	"\x10indexed_position\x18\x01 \x01(\x04R\x0findexedPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x124\n" +
-	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rowsBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\xca\x01\n" +
+	"\x0eRetireVersions\x12;\n" +
+	"\x05items\x18\x01 \x03(\v2%.cowstore.catalog.RetireVersions.ItemR\x05items\x12\x1f\n" +
+	"\vpurged_path\x18\x02 \x01(\tR\n" +
+	"purgedPath\x1aZ\n" +
+	"\x04Item\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\ttrash_key\x18\x02 \x01(\fR\btrashKey\x12\x1b\n" +
+	"\tentry_key\x18\x03 \x01(\fR\bentryKeyBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_history_proto_rawDescOnce sync.Once
@@ -582,26 +715,29 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
-	(*ChangeRecord)(nil),      // 0: cowstore.catalog.ChangeRecord
-	(*ChangeRecordTasks)(nil), // 1: cowstore.catalog.ChangeRecordTasks
-	(*QuotaTurnover)(nil),     // 2: cowstore.catalog.QuotaTurnover
-	(*ChangeLogStart)(nil),    // 3: cowstore.catalog.ChangeLogStart
-	(*ChangeIndexRow)(nil),    // 4: cowstore.catalog.ChangeIndexRow
-	(*IndexChanges)(nil),      // 5: cowstore.catalog.IndexChanges
-	(*protocol.Change)(nil),   // 6: cowstore.Change
+	(*ChangeRecord)(nil),        // 0: cowstore.catalog.ChangeRecord
+	(*ChangeRecordTasks)(nil),   // 1: cowstore.catalog.ChangeRecordTasks
+	(*QuotaTurnover)(nil),       // 2: cowstore.catalog.QuotaTurnover
+	(*ChangeLogStart)(nil),      // 3: cowstore.catalog.ChangeLogStart
+	(*ChangeIndexRow)(nil),      // 4: cowstore.catalog.ChangeIndexRow
+	(*IndexChanges)(nil),        // 5: cowstore.catalog.IndexChanges
+	(*RetireVersions)(nil),      // 6: cowstore.catalog.RetireVersions
+	(*RetireVersions_Item)(nil), // 7: cowstore.catalog.RetireVersions.Item
+	(*protocol.Change)(nil),     // 8: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
 	2, // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	6, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	8, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
 	2, // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
 	4, // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	7, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -615,7 +751,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,14 +26,16 @@ type Task_Kind int32
 
 const (
 	// Only the task's own row is deleted.
-	Task_NONE                Task_Kind = 0
-	Task_PURGE_VERSION       Task_Kind = 1
-	Task_PURGE_TRASH_ENTRY   Task_Kind = 2
-	Task_PURGE_DIRECTORY     Task_Kind = 3
-	Task_RELEASE_PINS        Task_Kind = 4
-	Task_DELETE_LEASE        Task_Kind = 5
-	Task_DELETE_VERSION_ROOT Task_Kind = 6
-	Task_DELETE_CHANGE_INDEX Task_Kind = 7
+	Task_NONE                  Task_Kind = 0
+	Task_PURGE_VERSION         Task_Kind = 1
+	Task_PURGE_TRASH_ENTRY     Task_Kind = 2
+	Task_PURGE_DIRECTORY       Task_Kind = 3
+	Task_RELEASE_PINS          Task_Kind = 4
+	Task_DELETE_LEASE          Task_Kind = 5
+	Task_DELETE_VERSION_ROOT   Task_Kind = 6
+	Task_DELETE_CHANGE_INDEX   Task_Kind = 7
+	Task_PURGE_RETIRED_VERSION Task_Kind = 8
+	Task_DELETE_LOCATION       Task_Kind = 9
 )
 
 // Enum value maps for Task_Kind.
@@ -47,16 +49,20 @@ var (
 		5: "DELETE_LEASE",
 		6: "DELETE_VERSION_ROOT",
 		7: "DELETE_CHANGE_INDEX",
+		8: "PURGE_RETIRED_VERSION",
+		9: "DELETE_LOCATION",
 	}
 	Task_Kind_value = map[string]int32{
-		"NONE":                0,
-		"PURGE_VERSION":       1,
-		"PURGE_TRASH_ENTRY":   2,
-		"PURGE_DIRECTORY":     3,
-		"RELEASE_PINS":        4,
-		"DELETE_LEASE":        5,
-		"DELETE_VERSION_ROOT": 6,
-		"DELETE_CHANGE_INDEX": 7,
+		"NONE":                  0,
+		"PURGE_VERSION":         1,
+		"PURGE_TRASH_ENTRY":     2,
+		"PURGE_DIRECTORY":       3,
+		"RELEASE_PINS":          4,
+		"DELETE_LEASE":          5,
+		"DELETE_VERSION_ROOT":   6,
+		"DELETE_CHANGE_INDEX":   7,
+		"PURGE_RETIRED_VERSION": 8,
+		"DELETE_LOCATION":       9,
 	}
 )
 
@@ -345,9 +351,11 @@ type Version struct {
 	// The path at which the version was superseded. Reading the version needs a grant for it, wherever its file moves.
 	Path string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
 	// The revision that superseded the version at feature level 3. VersionRoot.created_revision is its start.
-	EndRevision   uint64 `protobuf:"varint,11,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	EndRevision uint64 `protobuf:"varint,11,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	// The purge command has retired the version, and only its task purges it.
+	IsRetiredEarly bool `protobuf:"varint,12,opt,name=is_retired_early,json=isRetiredEarly,proto3" json:"is_retired_early,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -455,6 +463,13 @@ func (x *Version) GetEndRevision() uint64 {
 		return x.EndRevision
 	}
 	return 0
+}
+
+func (x *Version) GetIsRetiredEarly() bool {
+	if x != nil {
+		return x.IsRetiredEarly
+	}
+	return false
 }
 
 // VersionRoot is a row of the (family, version) index that garbage collection marks from.
@@ -1089,7 +1104,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
 	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\x12)\n" +
-	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\xd7\x02\n" +
+	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\x81\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -1103,7 +1118,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"commitTime\x12\x12\n" +
 	"\x04path\x18\n" +
 	" \x01(\tR\x04path\x12!\n" +
-	"\fend_revision\x18\v \x01(\x04R\vendRevision\"\x85\x01\n" +
+	"\fend_revision\x18\v \x01(\x04R\vendRevision\x12(\n" +
+	"\x10is_retired_early\x18\f \x01(\bR\x0eisRetiredEarly\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
@@ -1128,10 +1144,10 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0eDirectoryClone\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12%\n" +
-	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xf1\x01\n" +
+	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xa1\x02\n" +
 	"\x04Task\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.cowstore.catalog.Task.KindR\x04kind\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xa5\x01\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\"\xd5\x01\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x11\n" +
 	"\rPURGE_VERSION\x10\x01\x12\x15\n" +
@@ -1140,7 +1156,9 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\fRELEASE_PINS\x10\x04\x12\x10\n" +
 	"\fDELETE_LEASE\x10\x05\x12\x17\n" +
 	"\x13DELETE_VERSION_ROOT\x10\x06\x12\x17\n" +
-	"\x13DELETE_CHANGE_INDEX\x10\a\"\x1a\n" +
+	"\x13DELETE_CHANGE_INDEX\x10\a\x12\x19\n" +
+	"\x15PURGE_RETIRED_VERSION\x10\b\x12\x13\n" +
+	"\x0fDELETE_LOCATION\x10\t\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\xcd\x01\n" +
 	"\x05Usage\x12#\n" +

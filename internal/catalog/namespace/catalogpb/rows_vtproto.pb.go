@@ -247,6 +247,16 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsRetiredEarly {
+		i--
+		if m.IsRetiredEarly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.EndRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndRevision))
 		i--
@@ -988,6 +998,9 @@ func (m *Version) SizeVT() (n int) {
 	}
 	if m.EndRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EndRevision))
+	}
+	if m.IsRetiredEarly {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1935,6 +1948,26 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRetiredEarly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRetiredEarly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
