@@ -65,6 +65,10 @@ The design had followers forward for clients without a proxy. Clients need the d
 v0.3.0, and forwarding would add a hop to every small cluster. So a replica executes direct requests itself, behind the same watch hub and a
 bound on clients. The bound counts the clients of each second. A bound on connections would starve the rest for as long as the proxies are away.
 
+In the full-size simulation, killing all 8 proxies at the target's load failed nothing. But every read went to the leader until it refused: 80,000
+packets a second there, and 3 s outside the latency limits. A client that knows of proxies and has none now reads from a follower at once. The busiest
+replica then had 37,000, and no second missed the limits (one run each).
+
 ## Pushes
 
 2,000 idle clients made 4,000 requests a second. With `Watch` they make 14 without proxies and 16 with two, the nodes' own included.

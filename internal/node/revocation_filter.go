@@ -35,7 +35,7 @@ type revocationFilter struct {
 	// list is nil until the first fetch, so that a restart readmits nobody.
 	list    atomic.Pointer[protocol.RevocationList]
 	changed sched.Signal
-	// identities is nil until a catalog replica has sent them, and while one of v0.1.0 answers, which cannot update them.
+	// identities is nil until a catalog replica has sent them.
 	identities atomic.Pointer[protocol.IdentityList]
 }
 
@@ -133,7 +133,7 @@ func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) erro
 	case !slices.ContainsFunc(rpc.AllKinds, method.AllowsNode):
 	case !hasFetched && !method.AllowsNode(rpc.KindUnlisted):
 		return errNotFetched
-	case method.AllowsNode(kind), hasFetched && identities == nil:
+	case method.AllowsNode(kind):
 		return nil
 	case peer.Kind == "" && serverKind != rpc.KindUnlisted && method.AllowsNode(serverKind):
 		// A block server and a catalog replica may have the same name.
@@ -193,7 +193,7 @@ func (f *revocationFilter) fetchRevocations(ctx context.Context, request *protoc
 	if err != nil {
 		return err
 	}
-	if list.Identities != nil || !list.SupportsIdentities {
+	if list.Identities != nil {
 		f.identities.Store(list.Identities)
 	}
 	list.Identities, list.SupportsIdentities = nil, false

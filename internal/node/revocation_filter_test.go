@@ -13,10 +13,9 @@ import (
 
 func TestNodeWithoutAKindIsRefusedPermanentlyOnlyOnceItIsListed(t *testing.T) {
 	var identities *protocol.IdentityList
-	supportsIdentities := false
 	filter := installRevocationFilter(&rpc.Mux{},
 		func(context.Context, *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
-			return &protocol.RevocationList{Identities: identities, SupportsIdentities: supportsIdentities}, nil
+			return &protocol.RevocationList{Identities: identities, SupportsIdentities: true}, nil
 		})
 	peer, names := rpc.Peer{Name: "node", Role: rpc.RoleServer}, []string{"node"}
 	require.ErrorIs(t, filter.checkPeer(peer, protocol.CopyBlocks.Descriptor), errcode.Unavailable)
@@ -25,11 +24,9 @@ func TestNodeWithoutAKindIsRefusedPermanentlyOnlyOnceItIsListed(t *testing.T) {
 		require.NoError(t, filter.fetchRevocations(t.Context(), &protocol.ListRevocationsRequest{}))
 		return filter.checkPeer(peer, protocol.CopyBlocks.Descriptor)
 	}
-	require.NoError(t, checkAfterFetch(nil), "a v0.1.0 catalog sends no identities")
+	require.ErrorIs(t, checkAfterFetch(nil), errcode.Unavailable)
 	require.ErrorIs(t, checkAfterFetch(&protocol.IdentityList{}), errcode.Unavailable)
-	require.NoError(t, checkAfterFetch(nil), "a v0.1.0 leader would never complete the identities")
 	require.NoError(t, checkAfterFetch(&protocol.IdentityList{BlockServers: names}))
 	require.ErrorIs(t, checkAfterFetch(&protocol.IdentityList{RemovedBlockServers: names}), errcode.PermissionDenied)
-	supportsIdentities = true
 	require.ErrorIs(t, checkAfterFetch(nil), errcode.PermissionDenied, "the identities are unchanged")
 }

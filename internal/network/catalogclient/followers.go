@@ -197,7 +197,8 @@ func (c *Client) PreferFollowers() {
 
 // tryRead sends a request of protocol.IsServedByFollowers, whose call began at start.
 func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
-	if c.followers.isDiverting() {
+	// A client that has lost the proxies is one of many that have.
+	if c.followers.isDiverting() || c.usesProxies && len(c.ListProxies()) > 0 {
 		err := c.tryFollowers(ctx, send)
 		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
 		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)

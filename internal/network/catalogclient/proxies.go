@@ -46,10 +46,6 @@ func (c *Client) WaitForProxy(ctx context.Context) string {
 	}
 }
 
-// ReportProxyFailure has the proxy at address probed, after a call that it has not answered. Another one replaces it
-// unless it passes.
-func (c *Client) ReportProxyFailure(address string) { c.proxies.examineProxy(address, true) }
-
 // TryProxy sends one try through the proxy, and cancels it if that is replaced for its silence. It returns false if
 // there is no proxy.
 func (c *Client) TryProxy(

@@ -100,14 +100,6 @@ func (c *Client) CloseIdleConnection(address string) {
 	}
 }
 
-// IsConnected reports whether a call to address would use an existing connection.
-func (c *Client) IsConnected(address string) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	pooled := c.connections[address]
-	return pooled != nil && pooled.lifetime.Err() == nil
-}
-
 // GetIdleTime returns the time since the last byte from address, or the longest Duration without a connection.
 func (c *Client) GetIdleTime(address string) time.Duration {
 	c.mutex.Lock()

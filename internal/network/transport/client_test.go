@@ -44,7 +44,7 @@ func TestPipelinedHelloCarriesTheFirstRequest(t *testing.T) {
 		_, echo, err := echoMethod.CallWithPayload(t.Context(), client, server.address, nil, [][]byte{payload})
 		if err == nil {
 			require.Equal(t, payload, echo.Bytes)
-			require.True(t, client.IsConnected(server.address))
+			require.True(t, client.isConnected(server.address))
 			client.mutex.Lock()
 			defer client.mutex.Unlock()
 			client.removeConnection(client.connections[server.address])
@@ -53,10 +53,18 @@ func TestPipelinedHelloCarriesTheFirstRequest(t *testing.T) {
 	}
 	for _, size := range []int{1, 1, 4 * maximumBatchSize} {
 		require.NoError(t, sendEcho(bytes.Repeat([]byte("x"), size)))
-		require.False(t, client.IsConnected(server.address))
+		require.False(t, client.isConnected(server.address))
 	}
 
 	client.options.ClusterID = "other"
 	require.Error(t, sendEcho([]byte("x")))
 	require.ErrorIs(t, sendEcho([]byte("x")), errcode.PermissionDenied)
+}
+
+// isConnected reports whether a call to address would use an existing connection.
+func (c *Client) isConnected(address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pooled := c.connections[address]
+	return pooled != nil && pooled.lifetime.Err() == nil
 }

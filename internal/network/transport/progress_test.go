@@ -64,7 +64,7 @@ func TestAddressChangeEndsAllSilentConnections(t *testing.T) {
 	}()
 	_, err = blockMethod.Call(t.Context(), client, busy.address, nil)
 	require.ErrorIs(t, err, errcode.NoResponse)
-	require.False(t, client.IsConnected(idle.address))
+	require.False(t, client.isConnected(idle.address))
 	_, err = echoMethod.Call(t.Context(), client, idle.address, nil)
 	require.NoError(t, err)
 }
