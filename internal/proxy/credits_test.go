@@ -21,7 +21,7 @@ import (
 )
 
 // The leader applies 2,500 commits a second in order, and is offered four times that.
-func TestOverloadKeepsTheThroughputAndTheLatency(t *testing.T) {
+func TestSaturatedClusterKeepsItsThroughputAndLatency(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		const capacity, overloadFactor, seconds, clientCount = 2500, 4, 4, 500
 		var runningCount, maxRunningCount int
