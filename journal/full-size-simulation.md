@@ -1,0 +1,56 @@
+# The collapse in simulation
+
+v0.3.0 collapsed [at full size](full-size-baseline.md), which costs 258 core-hours to see. The seeded simulation has 4 clients and a network of
+unlimited capacity, so it could show neither the collapse nor its remedy. `test/scale/simulation` is the test that can.
+
+## Options
+
+| question | rejected | chosen |
+| --- | --- | --- |
+| Which scheduler? | The seeded simulation's. It polls every waiting task of a process after each step, and a collapse has 100,000 of them. It also replaces `consensus.Replica`, whose batching is part of the remedy | A `testing/synctest` bubble. A wait is O(1), and all production code runs unchanged, except that a replica must not block on a pipe (`IsSimulated`). A run is no longer exactly reproducible |
+| Which rate? | A quarter of the load on hosts of a quarter of the packet rate. Heartbeats and the proxies' flush interval do not scale with it, so the ratio of background traffic would be invented | The full rate, for 15 virtual seconds |
+| Which network? | The real transport, which makes raw system calls | A model at the level of `rpc.Caller`, whose one constant is from the baseline: 130,000 segments a second for each host, taken as 100,000 without ACKs. It was not tuned |
+| Which block servers? | Emulated heartbeats, which would be outdated by the next change | 1,200 production servers with a store in memory each |
+
+The first three were decided by reasoning, and not built. Blocks are left out for their CPU time, so **this says nothing about the block path.**
+Computing takes no time either, except for applying an entry, so a proxy or a follower is limited by packets alone.
+
+## v0.3.0
+
+The test ran on 0c21937 without proxies, with only `IsSimulated` added. Idle, its leader served 2,400 `ListCatalogReplicas` and 2,400 heartbeats a second;
+the real one served 2,540 and 1,920. All four runs held the target's load, with a p99 under 40 ms, until the leader was killed:
+
+| run | after the kill | with four times the load, and afterwards |
+| --- | --- | --- |
+| 1, an earlier schedule | collapse: nothing that started 2 s after it succeeded. 46,000 lookups a second became 165,000, and 988 commits, then 168, arrived | nothing succeeded, and at no load the replicas still got 140,000 lookups a second |
+| 2, without an overload | a sixth of the operations took up to 17 s for the next 9 s, and 1% to 2% of the reads still failed after 20 s | |
+| 3 | 13% of the operations had not ended when the run did | collapse: from its second second on, no operation met its limit |
+| 4 | collapse: no operation met its limit, 28 commits arrived a second, and there was no leader after 6 s | five more terms; under 1% of the reads succeeded, also 7 s later |
+
+So **the leader's death alone collapses it in two runs of four,** and it collapsed in all three that had the overload. The first run suggested that the
+death always does; the second showed that to be wrong. The real cluster missed its limits at every rate, and here v0.3.0 meets them until the fault:
+the model is kinder than those VMs, which had stolen CPU time and the block path's handshakes.
+
+## With proxies
+
+| build | killed leader | silent leader | four times the load |
+| --- | --- | --- | --- |
+| proxies that shed at 500 ms, and clients that then fail new calls at once | **4,712 publishes and 33,754 reads failed** | 10,563 and 76,511 failed | 18,300 to 21,900 publishes and 105,000 to 130,000 reads a second within the limits |
+| clients that wait instead | none failed; the limits held after 3 s | | 19,800 to 22,000 and 97,000 to 132,000 |
+| also larger windows, shedding only after 3 s, and a graded hold-off | none failed; the limits held after 1 s | | 18,900 to 22,700 and 159,500 to 160,000; normal after 1 s |
+
+Each cell is one run. The first row was the test's first finding: an election's backlog of 0.7 s was treated as an overload, although it drains in under a second.
+The publishes' ceiling is the model's 50 µs for an entry. On that first build, a quarter of the proxies killed, a silent follower and a silent rack failed
+nothing, and exactly the rack's 40 servers were marked down. Killing all proxies failed 5,964 publishes and 41,418 reads, for the same cause, without a collapse.
+
+| packets a second, in and out | v0.3.0 | with 16 proxies |
+| --- | --- | --- |
+| the idle leader | 11,950 | 926 |
+| the leader; a follower at the target's load | 46,800; 26,000 | 20,600; 10,000 |
+| the busiest replica after the kill | 99,000, which is saturation | 23,000 |
+| the same at four times the load | | 16,900 |
+
+## Cost
+
+380 CPU seconds and 10 GB. At first one timer closed each reader, and the runtime's `timers.adjust`, which scans a bubble's whole heap, took 14% of a run.
+With one timer for each 10 ms it takes 3%. The rest of the profile is flat. All goroutines must block before the clock advances, so a run uses only one or two cores.
