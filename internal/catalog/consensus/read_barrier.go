@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,30 +9,22 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 )
 
-const (
-	// maxGroupDelay is how long a group of reads waits for the previous one before it starts anyway.
-	maxGroupDelay = time.Millisecond
-	// cancellationDelay is how long a read ignores its context, because watching that costs as much as the read itself.
-	cancellationDelay = 50 * time.Millisecond
-)
+// cancellationDelay is how long a read ignores its context, because watching that costs as much as the read itself.
+const cancellationDelay = 50 * time.Millisecond
 
-// readBarrier joins concurrent reads into groups, each of which is one read for the core.
+// readBarrier joins concurrent reads into groups, each of which is one read for the core. A group is open until
+// the core requests its index, so a read waits only for the core's next round.
 type readBarrier struct {
 	replica   *Replica
 	startRead func(*core.Engine, func(error))
-
-	mutex sync.Mutex // guards changes to the fields below
-	// open is the group that has not started, or nil.
-	open         atomic.Pointer[readGroup]
-	runningCount int
+	// open is nil if there is no such group.
+	open atomic.Pointer[readGroup]
 }
 
 type readGroup struct {
 	// done is closed once err is set, and doneOrLate after cancellationDelay at the latest.
 	done, doneOrLate chan struct{}
 	err              error
-	// timer is that of maxGroupDelay, or nil.
-	timer *time.Timer
 }
 
 func (b *readBarrier) wait(ctx context.Context) error {
@@ -53,39 +44,25 @@ func (b *readBarrier) wait(ctx context.Context) error {
 }
 
 func (b *readBarrier) joinGroup() *readGroup {
-	if group := b.open.Load(); group != nil {
-		return group
-	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if group := b.open.Load(); group != nil {
-		return group
-	}
-	group := &readGroup{done: make(chan struct{}), doneOrLate: make(chan struct{})}
-	if b.open.Store(group); b.runningCount == 0 {
-		b.startOpenGroup()
-		return group
-	}
-	group.timer = time.AfterFunc(maxGroupDelay, func() {
-		b.mutex.Lock()
-		defer b.mutex.Unlock()
-		if b.open.Load() == group {
-			b.startOpenGroup()
+	for {
+		if group := b.open.Load(); group != nil {
+			return group
 		}
-	})
-	return group
+		group := &readGroup{done: make(chan struct{}), doneOrLate: make(chan struct{})}
+		if b.open.CompareAndSwap(nil, group) {
+			b.startGroup(group)
+			return group
+		}
+	}
 }
 
-// startOpenGroup requires the mutex.
-func (b *readBarrier) startOpenGroup() {
-	group := b.open.Swap(nil)
-	if group.timer != nil {
-		group.timer.Stop()
-	}
-	b.runningCount++
+// closeGroup makes later reads join another group.
+func (b *readBarrier) closeGroup() { b.open.Store(nil) }
+
+func (b *readBarrier) startGroup(group *readGroup) {
 	lateTimer := time.AfterFunc(cancellationDelay, func() { close(group.doneOrLate) })
 	complete := func(err error) {
-		b.finishGroup()
+		b.open.CompareAndSwap(group, nil) // A refusal needs no request.
 		group.err = err
 		close(group.done)
 		if lateTimer.Stop() {
@@ -93,14 +70,6 @@ func (b *readBarrier) startOpenGroup() {
 		}
 	}
 	if !b.replica.inputs.push(func() { b.startRead(b.replica.node, complete) }) {
-		go complete(b.replica.newStoppedError())
-	}
-}
-
-func (b *readBarrier) finishGroup() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.runningCount--; b.open.Load() != nil {
-		b.startOpenGroup()
+		complete(b.replica.newStoppedError())
 	}
 }

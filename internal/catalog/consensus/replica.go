@@ -72,7 +72,11 @@ func Open(options Options) (*Replica, error) {
 		Environment: r.environment, Log: log, Machine: options.Machine, Cluster: options.Cluster,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: options.Logger,
 		CountSegments: options.CountSegments,
-		MaxLogSize:    options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
+		BeforeReadRequest: func() {
+			r.reads.closeGroup()
+			r.leaderReads.closeGroup()
+		},
+		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

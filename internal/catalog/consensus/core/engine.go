@@ -51,6 +51,9 @@ type Config struct {
 	Cluster     Cluster
 	// CountSegments returns the TCP counters of the connection to a replica. It may be nil, and must not block.
 	CountSegments func(address string) (sentCount, retransmittedCount uint32)
+	// BeforeReadRequest, if not nil, is called before the waiting reads get their index. Until then, each of them also
+	// covers the reads that began after it.
+	BeforeReadRequest func()
 	// Random must not repeat the values of any other process.
 	Random *rand.Rand
 	// Logger must not block.

@@ -102,6 +102,9 @@ func (q *readQueue) flushReads(mayStart bool) {
 	}
 	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.requestTime+readRequestInterval
 	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
+		if notify := n.config.BeforeReadRequest; notify != nil {
+			notify()
+		}
 		q.requestID++
 		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount})
 		q.waiting, q.requestTime = nil, n.env.Now()
