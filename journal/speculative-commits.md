@@ -1,0 +1,42 @@
+# Reads beside a large commit
+
+## Problem
+
+[Admission](catalog-admission.md) keeps one large commit ahead of a small one, which meets the publishes' p99 of 500 ms. But 10,000 clones apply for 88 ms on a quiet core, and longer on a busy one.
+Every read whose index is at or after that entry waits too, and the reads' limit is 100 ms. In a burst of 64 such commits the applier spends about half of its time in them.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Stage the commit in slices, and link it in one entry | It would help commits too. But each precondition, quota and counter must hold until the link, which is a change of the whole namespace. Not built |
+| Execute it in the background, and validate its reads later | Every commit changes the same counters and usage rows, so validation would always fail |
+| Keep the read index below the entry, and pin the earlier view on each replica | Correct only with new rules for restarts, snapshots and changes of leader, all of them in the path of linearizability |
+| **Announce it in an entry without effect, and execute it before its own entry is appended** | Kept. Raft's rules are untouched, and no state depends on whether a replica speculated |
+
+The speculation writes to the active buffer as any command does, and only omits publishing. The undo log that already rolls back a refused commit discards it, if another entry, a sync or a snapshot comes first.
+So adopting it takes no time, where merging a private buffer would have cost a quarter of the execution.
+
+**Found in review:** events in memory are not rolled back, so a discarded speculation would have reported renames that never happened. They now wait for the entry.
+
+## Cost
+
+The log carries the commit twice, and other commits wait one more round of it. A follower that is slower than the leader still delays its reads by the difference.
+The leader also still executes a large commit a first time to screen it. That now serves as the pause in which the small commits catch up.
+
+## Measurements
+
+`go test ./test/scale -run '^$' -bench LargeCommitBurst`: three replicas, two proxies, and 64 simultaneous commits of 10,000 clones.
+
+The small load is 6,000 commits and 40,000 lookups a second. These are three alternating runs on a quiet 32-core VM:
+
+| during the burst, ms | without speculation | with it | with it, in the 3 s before the burst |
+| --- | --- | --- | --- |
+| lookup p50 | 71; 52; 64 | 6.8; 7.0; 6.7 | 6.8; 6.2; 6.4 |
+| lookup p99 | 658; 333; 371, and some were never started | **171; 170; 98** | 102; 65; 147 |
+| commit p50 | 64; 48; 44 | 40; 37; 38 | 3.9; 3.7; 3.8 |
+| commit p99 | 2,398; 241; 200 | 262; 243; 244 | 29; 19; 27 |
+| the whole burst, s | 27; 24; 25 | 25; 25; 25 | |
+
+The commits are within their limit of 500 ms, but their p99 is ten times the usual. The lookups' p99 misses its limit in two runs, as it does without a burst in this benchmark, whose first seconds are cold.
+The last large commit waits 25 s, so a slower machine would exceed the default timeout of 30 s. Only staging would change that, or the commits' latency.
