@@ -37,9 +37,11 @@ the model is kinder than those VMs, which had stolen CPU time and the block path
 | --- | --- | --- | --- |
 | proxies that shed at 500 ms, and clients that then fail new calls at once | **4,712 publishes and 33,754 reads failed** | 10,563 and 76,511 failed | 18,300 to 21,900 publishes and 105,000 to 130,000 reads a second within the limits |
 | clients that wait instead | none failed; the limits held after 3 s | | 19,800 to 22,000 and 97,000 to 132,000 |
-| also larger windows, shedding only after 3 s, and a graded hold-off | none failed; the limits held after 1 s | | 18,900 to 22,700 and 159,500 to 160,000; normal after 1 s |
+| also larger windows, shedding only after 3 s, and a graded hold-off | none failed; the limits held after 1 s | the same | 18,900 to 22,700 and 159,500 to 160,000; normal after 1 s |
 
 Each cell is one run. The first row was the test's first finding: an election's backlog of 0.7 s was treated as an overload, although it drains in under a second.
+An overload of 8 s, longer than the proxies' queues hold, fell to 14,800 publishes and 118,800 reads a second within the limits, and all was normal 2 s after it.
+All clients share one process here, and so its bound on shed operations.
 The publishes' ceiling is the model's 50 µs for an entry. On that first build, a quarter of the proxies killed, a silent follower and a silent rack failed
 nothing, and exactly the rack's 40 servers were marked down. Killing all proxies failed 5,964 publishes and 41,418 reads, for the same cause, without a collapse.
 

@@ -38,7 +38,10 @@ func getShardPolicy(directory string) shardPolicy {
 		return shardPolicy{0, 4, rankWideTest}
 	case directory == "./test/scale/simulation":
 		// It is the longest job.
-		return shardPolicy{1, 4, rankBuild}
+		return shardPolicy{1, 2, rankBuild}
+	case directory == "./test/simulation":
+		// Each test has dozens of cases, or 8 seeds, of 5 to 30 s each.
+		return shardPolicy{1, 8, rankWideTest}
 	case strings.HasSuffix(directory, "/simulation"):
 		return shardPolicy{1, 4, rankWideTest}
 	case strings.HasPrefix(directory, "./test/"):

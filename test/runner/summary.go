@@ -39,8 +39,8 @@ func (s *summary) addResult(ended result) {
 	} else if ended.getDuration() < minPrintedDuration {
 		return
 	}
-	fmt.Fprintf(s.output, "%5s  %-4s  %s %s (%s)\n", formatSeconds(ended.endTime.Sub(s.startTime)), verdict,
-		ended.stage, ended.name, formatSeconds(ended.getDuration()))
+	fmt.Fprintf(s.output, "%5s  %-4s  %s %s (%s, CPU time %s)\n", formatSeconds(ended.endTime.Sub(s.startTime)), verdict,
+		ended.stage, ended.name, formatSeconds(ended.getDuration()), formatSeconds(ended.cpuTime))
 }
 
 // printEnd prints the stages' times, the output of the failures, their names, and last the counts.

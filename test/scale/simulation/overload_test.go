@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"regexp"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -45,6 +46,8 @@ type phase struct {
 
 func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 	require.Contains(t, faults, *faultName)
+	// The goroutines of one instant keep few cores busy, and further threads would only spin.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)))
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	synctest.Test(t, func(t *testing.T) {
 		w := startWorkload(startCluster(t))

@@ -114,7 +114,7 @@ func (p *Process) WithTimeout(parent context.Context, timeout time.Duration) (co
 	if inherited, ok := parent.Value(deadlineKey{}).(time.Duration); ok {
 		deadline = min(deadline, inherited)
 	}
-	return &timeoutContext{ctx, deadline}, func() {
+	return &timeoutContext{ctx, p, deadline}, func() {
 		p.world.stopTimer(expiry)
 		cancel(nil)
 	}
@@ -125,7 +125,13 @@ type deadlineKey struct{}
 
 type timeoutContext struct {
 	context.Context
+	process  *Process
 	deadline time.Duration
+}
+
+// Deadline is relative to the present wall clock of the process, because a step does not affect a monotonic reading.
+func (c *timeoutContext) Deadline() (time.Time, bool) {
+	return c.process.WallTime().Add(c.deadline - c.process.world.now), true
 }
 
 func (c *timeoutContext) Err() error {
