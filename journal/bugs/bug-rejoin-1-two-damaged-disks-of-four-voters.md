@@ -1,0 +1,15 @@
+# rejoin-1: While one of five replicas rejoins, two damaged disks stop the catalog
+
+Status: open
+
+A model ran the consensus simulation's random tests on the seeds 1000 to 1999 of 06dfddff's consensus code. One failed, for liveness. Nothing was lost.
+
+```
+go test ./internal/catalog/consensus/simulation -run RandomFaults -first-seed 1793 -seeds 1 -v -trace-events
+```
+
+**Cause.** Replica d rebooted with an intact disk, could not reach every member, and rejoined under a new Raft ID, which left four voters. Before it was promoted, the logs of a and e were
+corrupted, and c rebooted. A recovery needs more than half of the voters to have an intact disk (R14), and two of four are not. So the catalog waits for `trust-disk`, as `status` says,
+although only two of the five disks are damaged. The fault injector counts those five.
+
+**Not tried.** A rejoining replica's intact disk could count for that condition until its promotion. That needs an argument that it has forgotten no acknowledgement of the earlier membership.
