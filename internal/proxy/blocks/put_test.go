@@ -3,6 +3,7 @@ package blocks
 import (
 	"bytes"
 	"context"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -48,7 +49,7 @@ func TestPutAvoidsAFaultyServerThatAnotherClientHasFound(t *testing.T) {
 				require.Less(t, time.Since(start), 300*time.Millisecond)
 				calls := h.takeCalls()
 				require.Zero(t, calls["artist PutBlocks"]+calls["artist Ping"])
-				if fault.Err != errcode.Overloaded {
+				if !errors.Is(fault.Err, errcode.Overloaded) {
 					require.LessOrEqual(t, calls["proxy PutBlocks"], block.ReplicaCount*(putCount+1))
 				}
 				h.Servers[0].SetFault(blocklayer.Fault{})
