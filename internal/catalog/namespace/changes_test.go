@@ -258,3 +258,51 @@ func TestLargePastEntriesCountAsTheirWritersMetadata(t *testing.T) {
 	alice.requireNoLeak()
 	alice.requireExactUserUsage()
 }
+
+func TestRenameThatChangesNestedGrantsIsARemovalAndAnAddition(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	bob := alice.newReader("bob", &protocol.Grant{Path: "/", Level: readLevel}, &protocol.Grant{Path: "/a/secret"})
+	alice.requireCommit(newCreate("/a/secret", 1))
+	alice.requireCommit(newRename("/a", "/b"))
+	require.Equal(t, []string{"alice ADDED /a", "alice REMOVED /a/", "alice ADDED /b/"}, alice.describeLog(bob, "/"))
+}
+
+func TestProjectedRemovalDescribesTheEntryBeforeItsCommit(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	alice.requireCommit(newCreate("/show/a", 1))
+	alice.requireCommit(newRename("/show", "/film"), newRemove("/film/a", false))
+	require.Equal(t, []string{"alice ADDED /show/a", "alice REMOVED /show/a"}, alice.describeLog(alice.ctx, "/show/a"))
+}
+
+func TestPastLocationsOmitTheTimeInTheTrash(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	file, directory := alice.requireCommit(newCreate("/a", 1)), alice.requireCommit(newMakeDirectory("/d"))
+	alice.requireCommit(newRemove("/a", false), newRemove("/d", false))
+	deletedRevision := query(alice.fixture, state.Reader.Revision)
+	alice.requireCommit(newRestore("/a", 0), newRestore("/d", 0))
+	alice.readLocal(func(reader state.Reader) {
+		for _, entry := range []*protocol.FileInfo{file, directory} {
+			require.Equal(t, entry.Path, findPastPath(reader, entry.Inode, deletedRevision-1))
+			require.Equal(t, "(no location)", findPastPath(reader, entry.Inode, deletedRevision))
+			require.Equal(t, entry.Path, findPastPath(reader, entry.Inode, deletedRevision+1))
+		}
+	})
+}
+
+func TestPastEntriesOfADirectoryHaveItsTimesToTheSecond(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	var revisions []uint64
+	for index, milliseconds := range []int64{1000, 2100, 2900, 3000} {
+		caller := alice.newCaller(alice.ctx)
+		caller.Time = milliseconds * 1e6
+		_, err := alice.proposeCommit(alice.ctx,
+			&catalogpb.Commit{Caller: caller, Request: alice.newCommit(newCreate(fmt.Sprint("/d/", index), 1))})
+		require.NoError(t, err)
+		revisions = append(revisions, query(alice.fixture, state.Reader.Revision))
+	}
+	alice.readLocal(func(reader state.Reader) {
+		for index, expected := range []int64{1000, 2900, 2900, 3000} {
+			require.Equal(t, expected, findPastEntry(reader, newEntryKey(rootInode, "d"), revisions[index]).ModifiedTime/1e6)
+		}
+	})
+}
