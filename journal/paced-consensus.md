@@ -43,6 +43,10 @@ This was not traced. By the simulation, a follower's read is two round trips and
 One round trip would do: the follower asks the leader for its commit index, and at the same time another follower for its term. That is safe if the leader's answer names its membership,
 and the follower counts a majority of that one. It was not built, because it adds packets between the followers, and no latency limit is near.
 
+**A follower that was catching up held every read for a second** before it refused it, for the 30 s after its return from a kill or a pause. Nothing but a timeout told it that it was behind.
+It now refuses at once while it lacks an entry that was committed 0.2 to 0.4 s ago. The catch-up itself needs a snapshot after about 30 s of absence at this rate, because the log keeps 32 to 64 MiB.
+In two runs of six minutes, with a minute at four times the load, only the kill and the pause changed the leader.
+
 ## Load or a slow link
 
 From outside the two are alike, so the earlier design transferred leadership and watched whether the former leader recovered. That is one change of leader for each episode of load.

@@ -93,6 +93,10 @@ func (q *readQueue) flushReads(mayStart bool) {
 		return
 	}
 	isFollowing := !n.election.isLeader() && n.election.leaderID != raft.None
+	if isFollowing && q.isFarBehind() {
+		q.abortReads()
+		return
+	}
 	if !isFollowing {
 		if err := n.election.checkLeadership(); err != nil {
 			q.waiting.complete(err)
@@ -112,6 +116,12 @@ func (q *readQueue) flushReads(mayStart bool) {
 	}
 }
 
+// isFarBehind reports whether a follower lacks an entry that was committed a whole healthPeriod ago. Its reads would
+// wait about as long, so it sends their callers elsewhere.
+func (q *readQueue) isFarBehind() bool {
+	return q.engine.storage.applied.index < q.engine.monitor.commitHistory[commitHistoryLength-2]
+}
+
 // retryReads repeats a leader's request that the library may have dropped without notice.
 func (q *readQueue) retryReads() {
 	if len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) {
@@ -128,7 +138,7 @@ func (q *readQueue) isOverdue(requestTick uint64) bool {
 
 // expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
 func (q *readQueue) expireReads() {
-	if len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) ||
+	if q.isFarBehind() || len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) ||
 		len(q.confirmed) > 0 && q.isOverdue(q.confirmed[0].requestTick) {
 		q.abortReads()
 	}

@@ -95,3 +95,26 @@ func TestReadsDoNotWaitForEarlierRequests(t *testing.T) {
 	t.Logf("a follower's read takes %.2f round trips of virtual time", meanRoundTrips)
 	require.Less(t, meanRoundTrips, 2.25)
 }
+
+func TestFollowerThatIsFarBehindRefusesReadsAtOnce(t *testing.T) {
+	for name, fault := range map[string]conditions{"apply": {isApplyStalled: true}, "log": {stallEnd: never}} {
+		t.Run(name, func(t *testing.T) {
+			w, a, b, c := startThree(t)
+			w.startLoad()
+			c.conditions = fault
+			w.runFor(50 * time.Millisecond)
+			pendingRead := w.read(c)
+			w.runFor(800 * time.Millisecond)
+			require.True(t, pendingRead.isRefused())
+			require.True(t, w.read(c).isRefused())
+
+			c.conditions = conditions{}
+			w.requireProgress(a, b, c)
+			for range 100 {
+				read := w.read(c)
+				w.runFor(20 * time.Millisecond)
+				require.True(t, read.isAcknowledged())
+			}
+		})
+	}
+}
