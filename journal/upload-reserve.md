@@ -29,5 +29,10 @@ second pass of partition creation for stores that "may never become full". The f
 ## Last copies
 
 A server that was killed a second ago counts as up, and so do the two that died with it. A check at the time of the request therefore
-passes exactly when a rack has just lost power. `remove` waits for heartbeats that follow the request (at most 3 s), and the controller
-repeats the check before it declares stores lost, which covers a server that stops during its drain.
+passes exactly when a rack has just lost power. The controller repeats the check before it declares stores lost, which
+covers a server that stops during its drain.
+
+**Wrong guess:** that a heartbeat which arrives after the request shows a running server. `TestRemovalGivesUpLastCopiesOnlyIfForced` failed
+once on a saturated machine, and the removal gave up last copies. A keepalive that was in flight made the killed server look alive, and the controller then
+ran between the verdict on it and those on the four that were killed with it. Both checks now count a copy only if its server has answered
+a ping that the leader *sent* after the request, or after the removed server's timeout. Each has a test in virtual time that failed before.

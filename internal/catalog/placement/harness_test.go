@@ -76,6 +76,7 @@ func newHeartbeat(serverIndex, storeCount int) *protocol.ServerHeartbeatRequest 
 }
 
 // sendHeartbeats sends two heartbeats for each server, which reports every membership that it receives as synced.
+// The server also answers a ping.
 func (h *harness) sendHeartbeats() {
 	for _, request := range h.requests {
 		for range 2 {
@@ -83,6 +84,9 @@ func (h *harness) sendHeartbeats() {
 			response, err := h.handleHeartbeat(h.t.Context(), request)
 			require.NoError(h.t, err)
 			request.Session, request.MapVersion, request.Reports = response.Session, response.MapVersion, nil
+			if server := h.clusterMap.serversByName[request.Registration.Name]; server != nil {
+				server.probe.answeredSendTime = new(h.now)
+			}
 			for _, assignment := range response.Assignments {
 				request.Reports = append(request.Reports, &protocol.PartitionReport{
 					Store: assignment.Store, Partition: assignment.Partition, HasCopy: true, WritableGeneration: assignment.Generation,

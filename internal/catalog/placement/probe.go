@@ -15,6 +15,8 @@ const pingIntervalCount = 6
 type probeState struct {
 	isRunning bool
 	nextTime  time.Duration
+	// answeredSendTime is when the latest ping that the server has answered was sent, or nil.
+	answeredSendTime *time.Duration
 	// err is the result of the latest probe. Every probe since failingSince has failed.
 	err          error
 	failingSince time.Duration
@@ -43,6 +45,9 @@ func (s *Service) pingServer(ctx context.Context, probe *probeState, address str
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	probe.isRunning = false
+	if err == nil {
+		probe.answeredSendTime = &start
+	}
 	switch {
 	case err == nil || !isConclusive:
 		probe.err, probe.nextTime = nil, start+sched.Backoff{Initial: period, Limit: period}.DrawDelay(s.options.Scheduler, 0)
@@ -51,6 +56,16 @@ func (s *Service) pingServer(ctx context.Context, probe *probeState, address str
 	default:
 		probe.err = err
 	}
+}
+
+// confirmRunning reports whether the server has answered a ping that was sent at or after since, and otherwise makes
+// one due. A heartbeat or a keepalive proves less, because it may have been in flight when its server stopped.
+func (e *serverEntry) confirmRunning(since time.Duration) bool {
+	if sendTime := e.probe.answeredSendTime; sendTime != nil && *sendTime >= since {
+		return true
+	}
+	e.probe.nextTime = min(e.probe.nextTime, since)
+	return false
 }
 
 // isUnreachable reports whether probes have kept failing while server sent heartbeats.

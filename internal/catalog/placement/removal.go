@@ -3,7 +3,6 @@ package placement
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -17,8 +16,9 @@ import (
 
 const removedState = protocol.ServerState_SERVER_STATE_REMOVED
 
-// anyContactTime makes countLastCopies accept every server that is up.
-const anyContactTime = time.Duration(math.MinInt64)
+// A removal waits for reportTimeoutCount liveness timeouts until the other copies are reported complete, and for
+// pingTimeoutCount until their servers have answered a busy leader.
+const reportTimeoutCount, pingTimeoutCount = 2, 6
 
 // handleSetServerState checks the request against the heartbeats, which the log's command cannot read.
 func (s *Service) handleSetServerState(
@@ -68,7 +68,7 @@ func (d departure) selectStores(server *serverEntry) []*storeEntry {
 }
 
 // checkDeparture refuses to drain what does not fit elsewhere, and to remove what does not run and may have a last
-// copy. It waits for contacts that follow the request, because a server that has just stopped counts as up. isStopped
+// copy. It relies on pings that follow the request, because a server that has just stopped counts as up. isStopped
 // is true for the removal from a server that is down.
 func (s *Service) checkDeparture(ctx context.Context, request departure) (isStopped bool, err error) {
 	if request.state == protocol.ServerState_SERVER_STATE_ACTIVE {
@@ -88,20 +88,24 @@ func (s *Service) checkDeparture(ctx context.Context, request departure) (isStop
 			stores, isRemoval := request.selectStores(server), request.state == removedState
 			isStopped = isRemoval && !s.detector.isUp(server, now)
 			var partitionCount int64
+			isOverdue := now-startTime > reportTimeoutCount*s.detector.getTimeout()
 			switch {
-			case isRemoval && !isStopped && !server.hasContactSince(startTime):
+			case isRemoval && !isStopped && !isOverdue && !server.confirmRunning(startTime):
 				return nil
 			case request.isForced:
 			case isRemoval && request.store != 0 && len(stores) == 0:
 				// The map no longer says which partitions a failed store has.
 				partitionCount = s.getSummary().countEndangeredPartitions()
 			case isStopped:
-				partitionCount = s.countLastCopies(stores, startTime)
+				partitionCount = s.countLastCopies(stores, matchRunningSince(startTime))
+				if s.countLastCopies(stores, matchAnyServer) == 0 {
+					isOverdue = now-startTime > pingTimeoutCount*s.detector.getTimeout()
+				}
 			default:
 				isDone = true
 				return s.checkDrainSpace(stores, request.describeSubject())
 			}
-			if isDone = partitionCount == 0; !isDone && now-startTime > 2*s.detector.getTimeout() {
+			if isDone = partitionCount == 0; !isDone && isOverdue {
 				return errcode.Conflict.Errorf("%s is not running, and may have the last copies of blocks in %d partitions: "+
 					"start the servers that are down, or add --force to give those blocks up",
 					request.describeSubject(), partitionCount)
@@ -113,8 +117,10 @@ func (s *Service) checkDeparture(ctx context.Context, request departure) (isStop
 	return isStopped, err
 }
 
-func (e *serverEntry) hasContactSince(since time.Duration) bool {
-	return e.contact != nil && e.contact.time >= since
+func matchAnyServer(*serverEntry) bool { return true }
+
+func matchRunningSince(since time.Duration) func(*serverEntry) bool {
+	return func(server *serverEntry) bool { return server.confirmRunning(since) }
 }
 
 func (s *Service) checkDrainSpace(stores []*storeEntry, subject string) error {
@@ -139,13 +145,13 @@ func describeShortfall(subject string, byteCount int64) string {
 }
 
 // countLastCopies counts the partitions of stores of which no other server has reported every block. It considers the
-// servers that are up and have sent a heartbeat at or after since.
-func (s *Service) countLastCopies(stores []*storeEntry, since time.Duration) (count int64) {
+// servers that are up and satisfy isRunning.
+func (s *Service) countLastCopies(stores []*storeEntry, isRunning func(*serverEntry) bool) (count int64) {
 	now := s.options.Scheduler.Now()
 	isIntact := func(replica *replicaEntry) bool {
 		holder, report := replica.store.server, replica.report
-		return holder != stores[0].server && s.detector.isUp(holder, now) && holder.hasContactSince(since) &&
-			!holder.hasOverdueHeartbeat() && report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited
+		return holder != stores[0].server && s.detector.isUp(holder, now) && !holder.hasOverdueHeartbeat() &&
+			report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited && isRunning(holder)
 	}
 	for _, store := range stores {
 		for id := range store.replicas {
@@ -175,9 +181,11 @@ func (p *partitionEntry) hasCompleteCopy(isIntact func(*replicaEntry) bool) bool
 }
 
 // shouldDeclareLost reports whether to unregister the stores of a removed server that is down. A short outage during
-// the drain is no reason to, and only a forced removal gives up a last copy.
+// the drain is no reason to, and only a forced removal gives up a last copy. The other copies count only on
+// servers that have answered since this one's timeout, because those that stopped with it may still count as up.
 func (s *Service) shouldDeclareLost(server *serverEntry, downtime time.Duration) bool {
+	timeoutTime := s.options.Scheduler.Now() - max(downtime-s.detector.getTimeout(), 0)
 	return len(server.stores) > 0 &&
 		(server.isSilentSinceRemoval || downtime >= s.settings.RepairDelay || s.clusterMap.isDrained(server)) &&
-		(server.isRemovalForced || s.countLastCopies(server.stores, anyContactTime) == 0)
+		(server.isRemovalForced || s.countLastCopies(server.stores, matchRunningSince(timeoutTime)) == 0)
 }

@@ -25,3 +25,17 @@ func TestServerThatStopsDuringRemovalKeepsItsLastCopiesUntilForced(t *testing.T)
 	h.runPass()
 	require.Empty(t, h.clusterMap.servers[0].stores)
 }
+
+func TestRemovedServerIsNotLostWhileThoseThatStoppedWithItCountAsUp(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.removeFirstServer()
+	h.requests = h.requests[1:]
+	h.now += time.Second
+	h.sendHeartbeats()
+	h.runPass()
+	h.now += time.Second
+	h.runPass()
+	require.False(t, h.getServerInfo(0).Up)
+	require.True(t, h.getServerInfo(1).Up)
+	require.Len(t, h.clusterMap.servers[0].stores, 1)
+}

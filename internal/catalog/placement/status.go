@@ -144,7 +144,7 @@ func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 	} else {
 		info.Refusal = s.getRefusal(info.Registration.Name)
 		if info.State == protocol.ServerState_SERVER_STATE_REMOVED && !server.isRemovalForced {
-			info.LastCopyCount = s.countLastCopies(server.stores, anyContactTime)
+			info.LastCopyCount = s.countLastCopies(server.stores, matchAnyServer)
 		}
 	}
 	return info

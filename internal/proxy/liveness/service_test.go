@@ -184,3 +184,27 @@ func TestKeepaliveInAnotherServersNameIsRefused(t *testing.T) {
 		require.ErrorIs(c.t, err, errcode.PermissionDenied)
 	})
 }
+
+// A summary that is in flight makes servers that have stopped look as if they had run after the request.
+func TestLateSummaryDoesNotLetARemovalGiveUpLastCopies(t *testing.T) {
+	runCluster(t, rackCount, func(c *cluster) {
+		setLinks := func(isStopped func(name string) bool) {
+			c.setLinks(func(request blocklayer.Request) link {
+				switch {
+				case isStopped(request.Source) || isStopped(request.Destination):
+					return refusedLink
+				case isProxy(request.Source):
+					return link{delay: time.Second}
+				}
+				return link{}
+			})
+		}
+		setLinks(func(string) bool { return false })
+		time.Sleep(5 * time.Second)
+		setLinks(func(name string) bool { return strings.HasPrefix(name, "server-") })
+		admin := c.NewCatalogClient(c.NewCaller(rpc.Peer{Name: "admin", Role: rpc.RoleAdmin}), time.Minute)
+		_, err := catalogclient.Call(c.t.Context(), admin, protocol.SetServerState,
+			&protocol.SetServerStateRequest{Name: "server-0", State: protocol.ServerState_SERVER_STATE_REMOVED})
+		require.ErrorIs(c.t, err, errcode.Conflict)
+	})
+}
