@@ -28,6 +28,9 @@ Whole runs varied by a factor of two with the machine's other load, so they deci
 - **The row cache** grew from 128 to 512 MiB with the block cache. Together they cut point reads in `BenchmarkStudioLog` from 28 to 23 µs for each publish, and left the applier at 62. Most misses there are first reads.
 - **The origins of families** were cached for 65,536, and the cache was emptied when full. With 280,000 files its misses took 6% of the leader. It now holds a million; the gain was not measured.
 
+At four times the load, a follower's applier was 68% busy, and read Pebble itself for a quarter of that. Renewals had no prefetch for the results of abandoned transactions, which overload multiplies, and the
+prefetch of a purge started too late to stay ahead. The first now has one, and the second also reads the next batch. Neither gain was measured.
+
 ## Compactions
 
 A threshold of 8 files in level 0, and a buffer of 64 MiB, lowered their share in runs of 10 s. So short a run only defers the work, so both are unchanged. A larger base level showed nothing.

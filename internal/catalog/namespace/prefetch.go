@@ -49,7 +49,7 @@ func prefetchPath(reader state.Reader, path string) *resolvedPath {
 	return resolved
 }
 
-// prefetchRenewal reads command's lease and the versions that it would pin or unpin.
+// prefetchRenewal reads command's lease, the versions that it would pin or unpin, and the results that it would drop.
 func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 	request := command.Request
 	loadLease(reader, block.LeaseID(request.Lease))
@@ -59,11 +59,15 @@ func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 	for _, version := range slices.Concat(releasedPins, subtractSorted(requestedPins, heldPins)) {
 		versions.Has(reader, state.NewKey(version))
 	}
+	for _, transaction := range request.AbandonedTransactions {
+		results.Has(reader, state.NewKey(transaction))
+	}
 }
 
-// prefetchTasks reads the rows of the next purges.
+// prefetchTasks reads the rows of command's purges and of the next batch. One goroutine cannot stay ahead of the
+// applier within a batch.
 func prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
-	remainingCount := int(command.RowLimit)
+	remainingCount := 2 * int(command.RowLimit)
 	for _, record := range scanDueRecords(reader) {
 		for _, version := range record.SupersededVersions {
 			prefetchPurge(reader, version)
