@@ -78,7 +78,9 @@ func (f *fault) loseMethod() bool {
 	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{LossProbability: pickRandom(f.Random, 0.7, 1), Matches: func(
 		packet virtual.Packet,
 	) bool {
-		return packet.Method == method && packet.IsResponse == isResponse && isInScope(packet)
+		// No node can detect this rule, so an exempt client's requests are exempt also while a proxy forwards them.
+		return packet.Method == method && packet.IsResponse == isResponse && isInScope(packet) &&
+			packet.Origin != f.network.ExemptHost
 	}})
 }
 

@@ -17,6 +17,8 @@ const defaultCallTimeout = time.Minute
 // Packet describes a request or a response. An address is the name of a process.
 type Packet struct {
 	Source, Destination string
+	// Origin is the host for which the request was forwarded, or else its sender. It is empty for SendMessage.
+	Origin string
 	// Method is nil for SendMessage.
 	Method     *rpc.Descriptor
 	IsResponse bool
@@ -43,8 +45,6 @@ type Rule struct {
 // Exchange is a request that a server has executed.
 type Exchange struct {
 	Packet
-	// Origin is the host for which Source has forwarded the request, or else Source.
-	Origin                      string
 	Body, Payload, ResponseBody []byte
 	Err                         error
 }
@@ -172,6 +172,7 @@ func (c *caller) Call(
 		body: bytes.Clone(body), payload: bytes.Join(payload, nil), timeout: defaultCallTimeout, answered: sched.NewSignal(),
 		envelope: rpc.GetEnvelope(ctx),
 	}
+	sent.request.Origin = cmp.Or(sent.envelope.Origin, &c.identity).Name
 	sent.request.Size = len(sent.body) + len(sent.payload)
 	if err := c.findRefusal(sent.request); err != nil {
 		c.process.Wait(ctx, nil, c.DrawLatency())
@@ -204,7 +205,7 @@ func (c *call) serveRequest() {
 	response, err := c.executeRequest()
 	reply := Packet{
 		Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true,
-		Size: len(response.Body),
+		Origin: c.request.Origin, Size: len(response.Body),
 	}
 	if response.Payload != nil {
 		reply.Size += len(response.Payload.Bytes)
@@ -221,10 +222,7 @@ func (c *call) executeRequest() (rpc.Message, error) {
 	defer cancel()
 	response, err := c.server.mux.Dispatch(ctx, c.request.Method.ID, c.body, c.payload)
 	c.server.process.exitIfKilled()
-	c.observe(Exchange{
-		Packet: c.request, Origin: rpc.GetPeer(ctx).Name, Body: c.body, Payload: c.payload, ResponseBody: response.Body,
-		Err: err,
-	})
+	c.observe(Exchange{Packet: c.request, Body: c.body, Payload: c.payload, ResponseBody: response.Body, Err: err})
 	if err != nil {
 		return rpc.Message{}, errcode.Convert(err)
 	}
