@@ -85,7 +85,10 @@ add_proxy() {
   cowstore init proxy $name --dir cluster --address $(get_ip $name):7420 --rack rack-$last_proxy > /dev/null
   create_node_disks $name; start_nodes $name; proxies+=" $name"
 }
-add_proxies() { local index; for ((index = 0; index < PROXY_COUNT; index++)); do add_proxy; done; }
+enable_level_3() { # The checker's model has no retained bytes, so their limit must never refuse a commit.
+  local index; run_cli config set retained_quota_factor=1000000 > /dev/null || echo "VIOLATION: config set failed"
+  for ((index = 0; index < PROXY_COUNT; index++)); do add_proxy; done
+}
 draw_proxies() { count=$((1 + RANDOM % 2 * PROXY_COUNT)) draw_word $proxies; } # One, all, or none before an upgrade is finalized.
 signal_processes() { local name; for name in "${@:2}"; do kill -$1 ${process_ids[$name]}; done; }
 kill_proxies() { local nodes=$(draw_proxies); log_fault $nodes; kill_processes $nodes; sleep_randomly 4; start_nodes $nodes; }
@@ -112,7 +115,7 @@ report_exited_nodes() {
 }
 inject_faults() { local deadline=$((SECONDS + $1)); while ((SECONDS < deadline)); do sleep_randomly 3; $(draw_word "${faults[@]}"); report_exited_nodes; $after_fault; done; }
 run_fault_schedule() { # With INIT_BINARY, the first half runs at that release's feature level.
-  if [ -z "$INIT_BINARY" ]; then inject_faults $duration; else inject_faults $((duration / 2)); is_healthy 90s; finalize_upgrade; add_proxies; inject_faults $((duration / 2)); fi
+  if [ -z "$INIT_BINARY" ]; then inject_faults $duration; else inject_faults $((duration / 2)); is_healthy 90s; finalize_upgrade; enable_level_3; inject_faults $((duration / 2)); fi
 }
 
 : "${RETENTION:=3}"
@@ -121,7 +124,7 @@ start_cluster() {
   block_size=$BLOCK_SIZE server_count=${server_count:-4} create_cluster --set epoch_interval=200ms --set lease_ttl=${LEASE_TTL:-6}s --set retention=${RETENTION}s \
     --set grace_period=${GRACE_PERIOD:-400ms} --set cycle_interval=1s --set repair_delay=${REPAIR_DELAY:-4s}
   add_host w3; add_host w4; create_node_disks $catalogs $servers; start_nodes $catalogs $servers
-  [ -n "$INIT_BINARY" ] || add_proxies; sleep 2; wait_until_healthy
+  [ -n "$INIT_BINARY" ] || enable_level_3; sleep 2; wait_until_healthy
   cp cluster/admin.toml w2.toml; for name in w3 w4; do run_cli user add $name --output $name.toml --dir cluster; run_cli grant $name write /; done > /dev/null
 }
 verify_data() {
