@@ -71,3 +71,5 @@ stays until its records are gone, because the log's grants depend on it: deletin
 `TestChangeLogAndPastRowsMatchCopies` keeps a full copy of the tree after each commit. It passed 3,000 schedules of about 60 steps before `purge` and the last four steps above were added, and runs 100 in CI.
 Of 14 deliberate mistakes in the write path, the filter, the index and `purge`, the tests of this work caught 10. Three more got tests of their own: a location's end after a restore, a rename across nested
 grants, and the revision of a projected removal. The last lets a record purge a version that `purge` has taken over, which is harmless until snapshots exist.
+
+Through the command line, once, on the shared VM: `log` took 65 ms for 12 changes and 0.7 s for 62,500; `purge` took 0.1 s for 10 deleted files and 80 s for a million. It proposes one batch at a time, which is the first thing to change.
