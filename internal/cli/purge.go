@@ -1,13 +1,17 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -44,7 +48,7 @@ func (a *application) purgePath(ctx context.Context, cluster *connection.Connect
 		if err != nil && report.VersionCount > 0 {
 			return newErrorAfterChange(fmt.Sprintf("%d versions were erased", report.VersionCount), err)
 		} else if err != nil {
-			return err
+			return explainMissingLevel(ctx, cluster, err, "purging a path")
 		}
 		report.VersionCount += page.VersionCount
 		report.LogicalBytes = min(report.LogicalBytes+page.LogicalBytes, math.MaxInt64)
@@ -53,4 +57,16 @@ func (a *application) purgePath(ctx context.Context, cluster *connection.Connect
 				"no other version or open file uses.", path, report.VersionCount, units.FormatSize(int64(report.LogicalBytes)))
 		}
 	}
+}
+
+// explainMissingLevel names feature level 3 if a leader of v0.3.0 has caused err by not knowing a method.
+func explainMissingLevel(ctx context.Context, cluster *connection.Connection, err error, subject string) error {
+	if !errors.Is(err, errcode.UnsupportedVersion) {
+		return err
+	}
+	status, statusError := catalogclient.Call(ctx, cluster.Catalog, protocol.GetUpgradeStatus, &protocol.Empty{})
+	if statusError != nil {
+		return err
+	}
+	return cmp.Or(feature.Decode(status.Level).Require(feature.Level3, subject), err)
 }
