@@ -38,7 +38,7 @@ A threshold of 8 files in level 0, and a buffer of 64 MiB, lowered their share i
 ## Restart
 
 Restarts after the load took from 1 to 20 s. **The earlier guess was wrong:** Pebble's `Open` waits for no compaction. During a slow one the process was computing on about one core, which fits the replay of
-the log since the last flush: only appended entries were prefetched, so the applier read each row itself. A batch of 2,048 commands or more is now prefetched too.
+the log since the last flush: only appended entries were prefetched, so the applier read each row itself. A batch of 2,048 commands or more is now prefetched too. That gain was not measured.
 
 ## What is left
 
