@@ -38,6 +38,8 @@ A move across the edge of the requested path is an addition or a removal, as at 
 
 A record's time is the running maximum, so that a binary search works. A leader whose clock is a year ahead would freeze the displayed times, so a clock that is over a minute behind is stored beside it.
 
+At first `--since` silently omitted the commits before `upgrade finalize`, because nothing records that moment. The last of those commits is what matters, and the audit log has its time.
+
 ## Followers
 
 - **Each follower reads the catalog when its shot changes:** by arithmetic, 10,000 followers of 280 shots at 6,000 commits/s make up to 200,000 reads a second.

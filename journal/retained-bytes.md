@@ -14,11 +14,13 @@ let one user's loop erase a colleague's, so further data is refused instead. The
 These were compared by reasoning, and `TestSharedAndMovedBytesAreNotCharged` has the three cases. Each quota has one row with both sums, and the change record returns its share
 when it is purged. A commit without a quota pays nothing.
 
-Three holes showed while writing it:
+Four holes showed:
 
 - With two quotas, uploading below one and deleting below the other left one sum of each at 0. A move into a quota now counts as arrived.
 - A refused upload is kept as a deleted entry, which a user may repeat up to half of the free space. So the refusal has to precede the upload. It therefore depends on the sums before the commit, and not after it,
   and a lookup reports it. The limit can be passed by one commit.
+- An upload of unknown size is refused only at its commit, and was kept without a bound, as an independent test found. Kept uploads have a third sum with the same limit, but at least 64 MiB.
+  Adding them to the other sums would have let one oversized upload block the directory for six hours.
 - After `purge`, the records would have returned their shares a second time. The row has the revision of its reset.
 
 The factor 5 is a judgement: a directory may rewrite all that it holds five times in six hours. The client reports the uploaded size, so a modified client can understate it; the block servers know

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -112,6 +113,9 @@ func (w *entryWriter) storeRecord() {
 	record, clockTime := &w.record.ChangeRecord, w.caller.GetTime()
 	record.Epoch, record.User, record.Time = GetEpoch(w.tx), w.caller.GetUser(), int64(lastChangeTime.Get(w.tx))
 	if record.Time == 0 && firstChangeRevision.Get(w.tx) == 0 {
+		if start := findLogStart(w.tx); start != nil {
+			changeLogStart.Put(w.tx, nil, start)
+		}
 		firstChangeRevision.Set(w.tx, w.tx.Revision())
 	}
 	if clockTime > record.Time {
@@ -125,6 +129,18 @@ func (w *entryWriter) storeRecord() {
 	w.historyBytes += record.MetadataBytes
 	w.record.release()
 	w.record = nil
+}
+
+// findLogStart describes the last commit that is not in the log, or returns nil if there is none. One that precedes
+// feature level 3 has the position 0.
+func findLogStart(reader state.Reader) *catalogpb.ChangeLogStart {
+	if firstChangeRevision.Get(reader) != 0 {
+		return changeLogStart.Get(reader, nil)
+	}
+	if lastTime := audit.FindLastCommitTime(reader); lastTime != 0 {
+		return &catalogpb.ChangeLogStart{Time: lastTime}
+	}
+	return nil
 }
 
 // scanDueRecords yields the records that may be purged (R4), oldest first.

@@ -306,3 +306,18 @@ func TestPastEntriesOfADirectoryHaveItsTimesToTheSecond(t *testing.T) {
 		}
 	})
 }
+
+func TestTimeBeforeTheLastCommitOfLevel2IsRefused(t *testing.T) {
+	alice := newFixtureAtLevel(t, feature.Level2).newClient("alice")
+	lastTime := alice.requireCommit(newCreate("/a", 1)).CommitTime
+	require.NoError(t, alice.options.Database.RaiseLevel(alice.ctx, feature.Level3))
+	for changeCount := range 2 {
+		_, err := alice.ListChanges(alice.ctx, &protocol.ListChangesRequest{Path: "/", SinceTime: &lastTime})
+		require.ErrorIs(t, err, errcode.Conflict)
+		require.ErrorContains(t, err, "upgrade finalize")
+		changes, err := alice.readChanges(alice.ctx, &protocol.ListChangesRequest{Path: "/", SinceTime: new(lastTime + 1)})
+		require.NoError(t, err)
+		require.Len(t, changes, changeCount)
+		alice.requireCommit(withForce(newCreate("/a", 2)))
+	}
+}

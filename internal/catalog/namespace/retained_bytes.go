@@ -51,6 +51,19 @@ func checkRetainedBytes(reader state.Reader, quota *protocol.Quota) error {
 		units.FormatSize(int64(quota.GetLimitBytes())), units.FormatDuration(current.Retention))
 }
 
+// minKeptLimit lets a small quota keep several refused uploads.
+const minKeptLimit = 64 << 20
+
+// checkKeptBytes requires that another refused upload may be kept below quota.
+func checkKeptBytes(reader state.Reader, quota *protocol.Quota) error {
+	keptBytes := quotaTurnover.Get(reader, newQuotaKey(quota.Path)).GetKeptBytes()
+	if limit := max(computeRetainedLimit(reader, quota), minKeptLimit); keptBytes > limit {
+		return errcode.QuotaExceeded.Errorf("%q already retains %s of refused uploads, and its quota allows %s of them",
+			quota.Path, units.FormatSize(int64(keptBytes)), units.FormatSize(int64(limit)))
+	}
+	return nil
+}
+
 // operationEffect describes an operation that has succeeded.
 type operationEffect struct {
 	target    *resolvedPath
@@ -81,7 +94,7 @@ func (e *editor) chargeTurnover(effect operationEffect) {
 	case *protocol.Operation_Rename:
 		arrivedBytes, sourcePath = effect.added.getBytes(), cleanPath(kind.Rename.SourcePath)
 	case *protocol.Operation_Remove:
-		// The upload of a refused commit counts against its user's uncommitted bytes instead.
+		// The upload of a refused commit has a sum of its own, so that it blocks no other write.
 		if keptBytes = e.computeKeptBytes(effect.target.file, kind.Remove); keptBytes > 0 {
 			displacedBytes = 0
 		}
@@ -90,6 +103,7 @@ func (e *editor) chargeTurnover(effect operationEffect) {
 		if turnover := e.quotas.findTurnover(quotaPath); turnover != nil {
 			turnover.DisplacedBytes = addSaturated(turnover.DisplacedBytes, displacedBytes)
 			turnover.ArrivedBytes -= min(turnover.ArrivedBytes, keptBytes)
+			turnover.KeptBytes = addSaturated(turnover.KeptBytes, keptBytes)
 			if sourcePath == "" || !limits.ContainsPath(quotaPath, sourcePath) {
 				turnover.ArrivedBytes = addSaturated(turnover.ArrivedBytes, arrivedBytes)
 			}
@@ -121,11 +135,17 @@ func (a *affectedQuotas) findTurnover(path string) *catalogpb.QuotaTurnover {
 func (e *editor) settleTurnover() error {
 	for _, affected := range e.quotas.quotas {
 		charge := &affected.turnover
+		var err error
 		if charge.ArrivedBytes > 0 {
-			if err := checkRetainedBytes(e.tx, affected.quota); err != nil {
-				return err
-			}
-		} else if charge.DisplacedBytes == 0 {
+			err = checkRetainedBytes(e.tx, affected.quota)
+		}
+		if charge.KeptBytes > 0 && err == nil {
+			err = checkKeptBytes(e.tx, affected.quota)
+		}
+		if err != nil {
+			return err
+		}
+		if charge.SizeVT() == 0 {
 			continue
 		}
 		charge.Path = affected.quota.Path
@@ -142,6 +162,7 @@ func addTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover) {
 	quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{
 		ArrivedBytes:   addSaturated(row.GetArrivedBytes(), charge.ArrivedBytes),
 		DisplacedBytes: addSaturated(row.GetDisplacedBytes(), charge.DisplacedBytes),
+		KeptBytes:      addSaturated(row.GetKeptBytes(), charge.KeptBytes),
 		ResetRevision:  row.GetResetRevision(),
 	})
 }
@@ -155,7 +176,8 @@ func refundTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover, revision uint
 	}
 	row.ArrivedBytes -= min(row.ArrivedBytes, charge.ArrivedBytes)
 	row.DisplacedBytes -= min(row.DisplacedBytes, charge.DisplacedBytes)
-	if row.ArrivedBytes+row.DisplacedBytes > 0 {
+	row.KeptBytes -= min(row.KeptBytes, charge.KeptBytes)
+	if max(row.ArrivedBytes, row.DisplacedBytes, row.KeptBytes) > 0 {
 		quotaTurnover.Put(tx, key, row)
 	} else {
 		quotaTurnover.Delete(tx, key)

@@ -150,3 +150,21 @@ func TestShorterRetentionNeedsForceIfItErasesHistory(t *testing.T) {
 		require.Len(t, alice.listHistorySizes("/a"), 1)
 	}
 }
+
+func TestKeptUploadsHaveALimitOfTheirOwn(t *testing.T) {
+	alice := newQuotaClient(t, feature.Level3)
+	newKeptUpload := func() []*protocol.Operation {
+		removal := newRemove("/home/kept", false)
+		removal.GetRemove().KeptBytes = minKeptLimit / 2
+		return []*protocol.Operation{newCreate("/home/kept", minKeptLimit/2), removal}
+	}
+	for range 3 {
+		alice.requireCommit(newKeptUpload()...)
+	}
+	refused := alice.requireRefusal(errcode.QuotaExceeded, newKeptUpload()...)
+	require.ErrorContains(t, refused.Refusal.Decode(), "96 MiB of refused uploads")
+	alice.requireCommit(newCreate("/home/a", 1))
+	alice.advanceEpochs(purgeEpochs, alice)
+	alice.requireCommit(newKeptUpload()...)
+	alice.requireNoLeak()
+}

@@ -46,7 +46,6 @@ func requireChangeLog(reader state.Reader) error {
 
 // findStartPosition returns the position that the first change of request follows.
 func findStartPosition(reader state.Reader, request *protocol.ListChangesRequest) (uint64, error) {
-	start := changeLogStart.Get(reader, nil)
 	switch {
 	case request.AfterPosition != nil:
 		return *request.AfterPosition, checkPosition(reader, *request.AfterPosition)
@@ -56,7 +55,8 @@ func findStartPosition(reader state.Reader, request *protocol.ListChangesRequest
 		return searchRecords(reader, func(record *catalogpb.ChangeRecordTasks) bool {
 			return record.Epoch >= firstEpoch
 		}), nil
-	case start != nil && *request.SinceTime <= start.Time:
+	}
+	if start := findLogStart(reader); start != nil && *request.SinceTime <= start.Time {
 		return 0, errcode.Conflict.Errorf("time %s is too old: %s", formatTime(*request.SinceTime), describeLogStart(start))
 	}
 	return searchRecords(reader, func(record *catalogpb.ChangeRecordTasks) bool {
@@ -83,6 +83,9 @@ func checkPosition(reader state.Reader, position uint64) error {
 }
 
 func describeLogStart(start *catalogpb.ChangeLogStart) string {
+	if start.Position == 0 {
+		return "the changes up to " + formatTime(start.Time) + " precede `upgrade finalize`, and so the log"
+	}
 	return "the changes up to " + formatTime(start.Time) + " have passed the retention period and left the log"
 }
 

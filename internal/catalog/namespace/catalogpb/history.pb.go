@@ -275,6 +275,8 @@ type QuotaTurnover struct {
 	DisplacedBytes uint64 `protobuf:"varint,3,opt,name=displaced_bytes,json=displacedBytes,proto3" json:"displaced_bytes,omitempty"`
 	// In the table: the purge command has removed the records up to this revision from the sums.
 	ResetRevision uint64 `protobuf:"varint,4,opt,name=reset_revision,json=resetRevision,proto3" json:"reset_revision,omitempty"`
+	// Refused uploads that are kept as deleted entries. The other sums omit them.
+	KeptBytes     uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,7 +339,14 @@ func (x *QuotaTurnover) GetResetRevision() uint64 {
 	return 0
 }
 
-// ChangeLogStart describes the last record that was purged.
+func (x *QuotaTurnover) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+// ChangeLogStart describes the last record that was purged, or else the last commit below feature level 3.
 type ChangeLogStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -675,12 +684,14 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
-	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\x98\x01\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\xb7\x01\n" +
 	"\rQuotaTurnover\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
 	"\x0fdisplaced_bytes\x18\x03 \x01(\x04R\x0edisplacedBytes\x12%\n" +
-	"\x0ereset_revision\x18\x04 \x01(\x04R\rresetRevision\"@\n" +
+	"\x0ereset_revision\x18\x04 \x01(\x04R\rresetRevision\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\"@\n" +
 	"\x0eChangeLogStart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\"\xa2\x01\n" +

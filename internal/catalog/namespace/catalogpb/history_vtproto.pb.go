@@ -333,6 +333,11 @@ func (m *QuotaTurnover) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeptBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBytes))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ResetRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResetRevision))
 		i--
@@ -783,6 +788,9 @@ func (m *QuotaTurnover) SizeVT() (n int) {
 	}
 	if m.ResetRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResetRevision))
+	}
+	if m.KeptBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1825,6 +1833,25 @@ func (m *QuotaTurnover) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResetRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeptBytes", wireType)
+			}
+			m.KeptBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KeptBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
