@@ -34,8 +34,8 @@ schedule takes 0.2 ms. Five of its first reports were faults of the test's model
 | the repetition of a waiter's truncation meets an outage, in a database in WAL mode | the truncation | 152,000 of 16 |
 | the opener is killed; a child that shares the descriptor truncates, and only then locks | the truncation | 61,000 of 16 |
 
-The first three now return the error, and 200,000 schedules of each of six lengths pass. The fourth remains, as a stated exception to the third guarantee: the mount does not record which process truncates,
-and any rule for it would be another heuristic.
+The first three now return the error, and 200,000 schedules of each of six lengths pass. The fourth returns it too, since the mount
+[records which process truncates](mount-independent-test.md#a-survivors-truncation).
 
 Of 12 faults planted in the machine, the property test first missed 3. It had no guarantee that a failed save stays unpublished. With that it misses 1, which changes only the error of an earlier
 close, and which a scenario catches. The random schedules have no mappings, no lapsed locks and no uninspectable processes; scenarios and the tests through the kernel do.

@@ -133,13 +133,13 @@ func (h *attributeHandler) setAttributes(in *fuse.SetAttrIn) error {
 // setSize treats truncate(2), which has no descriptor, as an open, an ftruncate and a close.
 func (h *attributeHandler) setSize(in *fuse.SetAttrIn, size int64) error {
 	if id, ok := in.GetFh(); ok {
-		return h.publisher.truncateFile(h.files.getHandle(id), in.Unique, size)
+		return h.publisher.truncateFile(h.files.getHandle(id), &in.InHeader, size)
 	}
 	handle, err := h.opens.openInode(&in.InHeader, syscall.O_WRONLY)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(h.publisher.truncateFile(handle, in.Unique, size), h.publisher.releaseHandle(handle))
+	return cmp.Or(h.publisher.truncateFile(handle, &in.InHeader, size), h.publisher.releaseHandle(handle))
 }
 
 // attributeEdit changes info, even if it returns an error because the change is not allowed.

@@ -156,7 +156,7 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 		newSize = 0
 	}
-	return h.convertError(h.publisher.modifyFile(handle, in.Unique, newSize, handle.Edit, func(d *draft) (err error) {
+	return h.convertError(h.publisher.editFile(handle, &in.InHeader, newSize, func(d *draft) (err error) {
 		oldSize := d.size
 		if newSize > oldSize {
 			err = d.truncate(end)
@@ -236,10 +236,10 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 	return n.extents, err
 }
 
-func (p *publisher) truncateFile(handle *fileHandle, requestID uint64, size int64) error {
+func (p *publisher) truncateFile(handle *fileHandle, request *fuse.InHeader, size int64) error {
 	p.publishBeforeTruncation(handle.inode)
 	current := p.findTruncatedVersion(handle.inode, size)
-	err := p.modifyFile(handle, requestID, size, handle.Edit, func(d *draft) error {
+	err := p.editFile(handle, request, size, func(d *draft) error {
 		previousTime := d.changes.truncatedAt
 		err := d.truncate(size)
 		if !d.changes.truncatedAt.Equal(previousTime) {
@@ -269,9 +269,9 @@ func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Versi
 }
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
-func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags uint32) error {
+func (p *publisher) truncateAtOpen(handle *fileHandle, request *fuse.InHeader, flags uint32) error {
 	p.publishBeforeTruncation(handle.inode)
-	err := p.modifyFile(handle, requestID, 0, handle.Edit, func(d *draft) error {
+	err := p.editFile(handle, request, 0, func(d *draft) error {
 		d.inode.save.LeaveDatabase()
 		if p.locks.hasWholeLock(d.inode) {
 			// The holder's release may commit the truncation before the opener has requested the lock.
@@ -286,6 +286,11 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags u
 	// The truncation preceded any answer by the watchdog, and the release after a failure would commit it too.
 	const noRequestID = 0
 	return p.syncFile(handle, noRequestID, handle.GetOpener().ProcessID)
+}
+
+// editFile is modifyFile for a request that writes no data.
+func (p *publisher) editFile(handle *fileHandle, request *fuse.InHeader, size int64, modify func(*draft) error) error {
+	return p.modifyFile(handle, request.Unique, size, func() save.Action { return handle.Edit(int(request.Pid)) }, modify)
 }
 
 // modifyFile runs the event of an edit that extends a smaller file to size. In a database, a quota refuses only that

@@ -37,7 +37,7 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		if err := h.publisher.truncateAtOpen(handle, in.Unique, in.Flags); err != nil {
+		if err := h.publisher.truncateAtOpen(handle, &in.InHeader, in.Flags); err != nil {
 			return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
 		}
 	} else {

@@ -18,6 +18,7 @@ func TestKilledProducers(t *testing.T) {
 		"a job outlives its launcher and a killed step":      testJobWithoutLauncher,
 		"a zombie opener interrupts no later writeback":      testWritebackBesideZombieOpener,
 		"a killed step waits for its exiting supervisor":     testKillBesideExitingSupervisor,
+		"a lock reports the loss of a survivor's truncation": testTruncationBesideKilledOpener,
 	})
 }
 
@@ -121,6 +122,29 @@ if os.fork() == 0:
 os.close(write_end)
 os.read(read_end, 1)'`)
 	require.Equal(t, "new", m.getContent("file"))
+}
+
+func testTruncationBesideKilledOpener(t *testing.T, m *mount) {
+	m.putContent("file", "old content")
+	m.runScript(`python3 -c '
+import errno, fcntl, os, select
+read_end, write_end = os.pipe()
+if os.fork() == 0:
+    descriptor, opener = os.open("file", os.O_RDWR), os.pidfd_open(os.getpid())
+    os.write(descriptor, b"partial")
+    if os.fork() != 0:
+        os.kill(os.getpid(), 9)
+    select.select([opener], [], [])
+    os.ftruncate(descriptor, 5)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    except OSError as error:
+        os.write(write_end, errno.errorcode[error.errno].encode())
+    os._exit(0)
+os.close(write_end)
+assert os.read(read_end, 16) == b"EIO"'`)
+	require.Equal(t, "old content", m.getContent("file"))
+	require.Equal(t, "parti", m.getSingleMatch("file.recovered-*"))
 }
 
 func testJobWithoutLauncher(t *testing.T, m *mount) {

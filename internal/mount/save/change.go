@@ -14,9 +14,12 @@ func (h *Handle) Write(threadID int) Action {
 	})
 }
 
-// Edit is the event of a change that writes no data: a truncation or an fallocate.
-func (h *Handle) Edit() Action {
-	return h.edit(func() Action { return Action{Kind: ApplyChange} })
+// Edit is the event of a change by the thread that writes no data: a truncation or an fallocate.
+func (h *Handle) Edit(threadID int) Action {
+	return h.edit(func() Action {
+		h.recordResizer(threadID)
+		return Action{Kind: ApplyChange}
+	})
 }
 
 func (h *Handle) edit(apply func() Action) Action {

@@ -17,8 +17,8 @@
 //
 //  1. A close commits under the file's name only after every handle that has edited the draft is closed.
 //  2. Only an fsync by a writer, or an unlock beside a surviving holder, publishes the draft of a killed producer.
-//  3. A close or an fsync that reports success has stored the handle's writes under the file's name, but for those
-//     of a killed process. A truncation names no process, so it counts as that of any killed holder of its handle.
+//  3. A close or an fsync that reports success has stored the handle's changes under the file's name, but for those
+//     of a killed process.
 //  4. A draft that is neither empty nor unlinked is dropped only by a Commit or by a Discard, which keeps a local copy.
 //  5. After a failed write or a failed last close, the edits of the draft are never published.
 //

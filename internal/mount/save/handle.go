@@ -45,6 +45,8 @@ type contribution struct {
 	isDirty bool
 	// writers maps the threads that wrote data to the draft through the handle to their processes.
 	writers map[int]int
+	// resizerIDs are the processes that have truncated the draft or called fallocate through the handle.
+	resizerIDs []int
 	// usesWriteAheadLog means that no kill interrupts these writes: SQLite recovers its three files together.
 	usesWriteAheadLog bool
 	// hasEmptied means that the handle has truncated the file to size 0.

@@ -92,6 +92,19 @@ func (h *Handle) recordWriter(threadID int) {
 	}
 }
 
+// recordResizer notes that a thread changes the draft through the handle without writing data.
+func (h *Handle) recordResizer(threadID int) {
+	processID := unknownProcessID
+	if threadID == h.opener.ProcessID {
+		processID = threadID
+	} else if state, err := h.file.processes.InspectThread(threadID); err == nil {
+		processID = state.ProcessID
+	}
+	if !slices.Contains(h.resizerIDs, processID) {
+		h.resizerIDs = append(h.resizerIDs, processID)
+	}
+}
+
 // recordClose notes how the thread that closes one of the dirty handle's descriptors ends.
 func (h *Handle) recordClose(closer process.State) {
 	if closer.IsKilled {
@@ -232,9 +245,10 @@ func (h *Handle) isKilled(processID int) bool {
 	return slices.ContainsFunc(h.kills, func(k killedProcess) bool { return k.lineage[0] == processID })
 }
 
-// hasSurvivingWriter reports whether a process that wrote through the handle has not been killed.
-func (h *Handle) hasSurvivingWriter() bool {
-	return slices.ContainsFunc(h.listWriters(), func(processID int) bool { return !h.isKilled(processID) })
+// hasSurvivingEditor reports whether a process that changed the draft through the handle has not been killed.
+func (h *Handle) hasSurvivingEditor() bool {
+	isSurvivor := func(processID int) bool { return !h.isKilled(processID) }
+	return slices.ContainsFunc(h.listWriters(), isSurvivor) || slices.ContainsFunc(h.resizerIDs, isSurvivor)
 }
 
 // finalizeKills interrupts the draft if the handle has kills, which no supervisor can dismiss any more.

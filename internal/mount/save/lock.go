@@ -85,7 +85,7 @@ func (h *Handle) RecordRefresh(holder LockHolder) {
 func (f *File) revertInterruptedDraft() Action {
 	f.draft.isInterrupted = true
 	for _, h := range f.handles {
-		if len(h.kills) > 0 && !h.hasSurvivingWriter() {
+		if len(h.kills) > 0 && !h.hasSurvivingEditor() {
 			// The processes that share the handle lose nothing.
 			h.isDirty = false
 		}

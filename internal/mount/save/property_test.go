@@ -96,7 +96,7 @@ func (s *schedule) checkPublication() {
 
 // checkResult follows a call that promises the handle's changes to be stored, unless it returns an error.
 func (s *schedule) checkResult(h *openFile, err error) {
-	isLost := func(c *change) bool { return !c.isPublished && (!c.isTruncation || !h.hasKilledHolder) }
+	isLost := func(c *change) bool { return !c.isPublished }
 	s.require(err != nil || s.file.IsUnlinked() || !slices.ContainsFunc(h.changes, isLost),
 		"a call succeeds although a change is not stored")
 	h.changes = nil

@@ -56,9 +56,8 @@ type openFile struct {
 	holders  map[int]bool
 	mapperID int
 	// changes have succeeded since the last error that the handle has reported. They omit a killed process's edits.
-	changes         []*change
-	lockHolder      *LockHolder
-	hasKilledHolder bool
+	changes    []*change
+	lockHolder *LockHolder
 }
 
 // simulator is the kernel, the rest of the mount and the cluster. It checks nothing by itself.
@@ -217,7 +216,6 @@ func (s *simulator) endProcess(processID int, status syscall.WaitStatus, closeFi
 			h.changes = slices.DeleteFunc(h.changes, func(c *change) bool { return c.processID == processID && !c.isAppend })
 		}
 		if h.holders[processID] {
-			h.hasKilledHolder = h.hasKilledHolder || state.IsKilled
 			err = cmp.Or(err, closeFile(h))
 		}
 	}
@@ -246,7 +244,7 @@ func (s *simulator) changeFile(h *openFile, processID int, isTruncation bool) (e
 	switch c.isAppend = h.opener.IsAppending && !isTruncation; {
 	case isTruncation:
 		_ = s.run(s.file.Truncate(), nil)
-		err = s.run(h.Edit(), c)
+		err = s.run(h.Edit(processID), c)
 	case c.isAppend:
 		err = s.run(h.Append(processID), c)
 	default:
