@@ -43,8 +43,8 @@ A listing had the same fault in small: it locked each child, and so waited for e
 | keep every name, in 50 bytes instead of 450 | exact `seekdir`, but unbounded |
 | fetch a page when the reader reaches it, keep four, and keep the token of every page | chosen |
 
-Six streams that have read one entry add 16 MiB, against 130 for each before. The first entry takes 13 ms. The price is that a seek to an evicted page
-counts entries again, and so can be off if the directory has changed. The version index hid renamed files by comparing all its entries, and
+Six streams that have read one entry add 16 MiB, against 130 for each before. The first entry takes 13 ms. A seek to an evicted page first
+counted entries again, and was off in a changed directory; it now [matches hashes of names](mount-independent-test.md#seekdir). The version index hid renamed files by comparing all its entries, and
 now looks up each deleted one if it has several pages.
 
 ## Panics

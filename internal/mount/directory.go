@@ -56,7 +56,8 @@ func (h *directoryHandler) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse
 	}
 	for _, entry := range entries {
 		inodeNumber := h.inodes.getListedNumber(directory, entry)
-		if !out.AddDirEntry(fuse.DirEntry{Name: entry.name, Mode: typeBits[entry.fileType], Ino: inodeNumber}) {
+		encoded := fuse.DirEntry{Name: entry.name, Mode: typeBits[entry.fileType], Ino: inodeNumber, Off: entry.offset + 1}
+		if !out.AddDirEntry(encoded) {
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"hash/maphash"
 	"maps"
 	"os"
 	"path"
@@ -13,28 +14,42 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// maxRetainedPageCount bounds the memory of a listing. A seek to an earlier page fetches that again.
+// maxRetainedPageCount pages of a listing keep their entries. The others keep 8 bytes for each, and a seek fetches them
+// again.
 const maxRetainedPageCount = 4
+
+var nameHashSeed = maphash.MakeSeed()
 
 type directoryEntry struct {
 	name     string
 	fileType cowstore.FileType
 	identity uint64
+	// offset is the entry's position in its listing.
+	offset uint64
 }
 
-// listingPage has the entries from firstOffset up to endOffset. entries is nil once they have been evicted.
 type listingPage struct {
-	token                  []byte
-	firstOffset, endOffset uint64
-	entries                []directoryEntry
+	token       []byte
+	firstOffset uint64
+	// nameHashes identifies the entry at each offset from firstOffset on.
+	nameHashes []uint64
+	// committedCount entries are in the catalog's order. The uncommitted files follow them.
+	committedCount int
+	// entries is nil while they are evicted. Afterwards it lacks those that have been removed.
+	entries []directoryEntry
 }
+
+func (p listingPage) getEndOffset() uint64 { return p.firstOffset + uint64(len(p.nameHashes)) }
 
 // listing is one pass over a directory, which fetches a page when the reader reaches it. The pages follow each other by
-// name, so concurrent changes make a reader neither skip nor repeat another entry.
+// name, and an entry keeps its offset, so concurrent changes make a reader neither skip nor repeat another entry.
 type listing struct {
 	volume    *volume
 	directory *kernelInode
 	pages     []listingPage
+	// retainedIndexes are the pages that have their entries, in the order of eviction. It omits the last page, whose
+	// uncommitted files could not be fetched again.
+	retainedIndexes []int
 	// nextToken is that of the page after pages, unless isComplete.
 	nextToken  []byte
 	isComplete bool
@@ -47,25 +62,29 @@ func (v *volume) newListing(directory *kernelInode) *listing {
 }
 
 // readEntries returns the entries from offset up to the end of their page, or none at the end of the directory.
-func (l *listing) readEntries(offset uint64) ([]directoryEntry, error) {
-	for {
+func (l *listing) readEntries(offset uint64) (_ []directoryEntry, err error) {
+	for err == nil {
 		index, isFetched := slices.BinarySearchFunc(l.pages, offset, comparePageWithOffset)
 		switch {
 		case isFetched && l.pages[index].entries != nil:
-			return l.pages[index].entries[offset-l.pages[index].firstOffset:], nil
+			entries := l.pages[index].entries
+			if start := slices.IndexFunc(entries, func(e directoryEntry) bool { return e.offset >= offset }); start >= 0 {
+				return entries[start:], nil
+			}
+			offset = l.pages[index].getEndOffset()
 		case isFetched:
-			l.pages, l.nextToken, l.isComplete = l.pages[:index], l.pages[index].token, false
+			err = l.restorePage(index)
 		case l.isComplete:
 			return nil, nil
-		}
-		if err := l.fetchPage(); err != nil {
-			return nil, err
+		default:
+			err = l.fetchPage()
 		}
 	}
+	return nil, err
 }
 
 func comparePageWithOffset(page listingPage, offset uint64) int {
-	if page.endOffset <= offset {
+	if page.getEndOffset() <= offset {
 		return -1
 	}
 	return max(0, cmp.Compare(page.firstOffset, offset))
@@ -73,39 +92,88 @@ func comparePageWithOffset(page listingPage, offset uint64) int {
 
 // fetchPage changes nothing if it fails, so the reader can try again.
 func (l *listing) fetchPage() error {
-	committed, err := l.listCommittedEntries()
+	entries, nextToken, err := l.fetchEntries(l.nextToken)
 	if err != nil {
 		return err
 	}
-	page := listingPage{token: l.nextToken}
+	page := listingPage{token: l.nextToken, entries: entries, committedCount: len(entries)}
 	if len(l.pages) > 0 {
-		page.firstOffset = l.pages[len(l.pages)-1].endOffset
-	} else {
-		parent, _ := l.volume.inodes.getLocation(l.directory)
-		page.entries = []directoryEntry{
-			{".", cowstore.TypeDirectory, l.directory.identity.Load()},
-			{"..", cowstore.TypeDirectory, cmp.Or(parent, l.directory).identity.Load()},
-		}
+		page.firstOffset = l.pages[len(l.pages)-1].getEndOffset()
 	}
-	for _, info := range committed.Entries {
-		if entry, isListed := presentEntry(l.directory.kind, info); isListed {
-			page.entries = append(page.entries, entry)
-			delete(l.newNames, entry.name)
-		}
+	for _, entry := range entries {
+		delete(l.newNames, entry.name)
 	}
-	if l.nextToken, l.isComplete = committed.NextToken, len(committed.NextToken) == 0; l.isComplete {
+	if l.nextToken, l.isComplete = nextToken, len(nextToken) == 0; l.isComplete {
 		for _, name := range slices.Sorted(maps.Keys(l.newNames)) {
 			page.entries = append(page.entries, directoryEntry{name: name, fileType: cowstore.TypeFile})
 		}
 	}
-	page.endOffset = page.firstOffset + uint64(len(page.entries))
-	if l.pages = append(l.pages, page); len(l.pages) > maxRetainedPageCount {
-		l.pages[len(l.pages)-1-maxRetainedPageCount].entries = nil
+	page.nameHashes = make([]uint64, len(page.entries))
+	for index, entry := range page.entries {
+		page.nameHashes[index] = maphash.String(nameHashSeed, entry.name)
+		page.entries[index].offset = page.firstOffset + uint64(index)
+	}
+	if l.pages = append(l.pages, page); len(l.pages) > 1 {
+		l.retainPage(len(l.pages) - 2)
 	}
 	return nil
 }
 
-func (l *listing) listCommittedEntries() (cowstore.Page, error) {
+// restorePage fetches the remaining entries of an evicted page. It omits those that have been added since, and reads
+// past them up to an entry of the next page.
+func (l *listing) restorePage(index int) error {
+	page, next, offsets := &l.pages[index], l.pages[index+1], map[uint64]uint64{}
+	for position, nameHash := range slices.Concat(page.nameHashes, next.nameHashes[:next.committedCount]) {
+		offsets[nameHash] = page.firstOffset + uint64(position)
+	}
+	restored := make([]directoryEntry, 0, len(page.nameHashes))
+	for token, isComplete := page.token, false; !isComplete; {
+		entries, nextToken, err := l.fetchEntries(token)
+		if err != nil {
+			return err
+		}
+		token, isComplete = nextToken, len(nextToken) == 0
+		for _, entry := range entries {
+			offset, isKnown := offsets[maphash.String(nameHashSeed, entry.name)]
+			if entry.offset = offset; isKnown && offset < page.getEndOffset() {
+				restored = append(restored, entry)
+			}
+			isComplete = isComplete || isKnown && offset+1 >= page.getEndOffset()
+		}
+	}
+	page.entries = restored
+	l.retainPage(index)
+	return nil
+}
+
+func (l *listing) retainPage(index int) {
+	if l.retainedIndexes = append(l.retainedIndexes, index); len(l.retainedIndexes) == maxRetainedPageCount {
+		l.pages[l.retainedIndexes[0]].entries, l.retainedIndexes = nil, l.retainedIndexes[1:]
+	}
+}
+
+// fetchEntries returns the committed entries from token on, without their offsets.
+func (l *listing) fetchEntries(token []byte) (entries []directoryEntry, nextToken []byte, _ error) {
+	committed, err := l.listCommittedEntries(token)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(token) == 0 {
+		parent, _ := l.volume.inodes.getLocation(l.directory)
+		entries = []directoryEntry{
+			{name: ".", fileType: cowstore.TypeDirectory, identity: l.directory.identity.Load()},
+			{name: "..", fileType: cowstore.TypeDirectory, identity: cmp.Or(parent, l.directory).identity.Load()},
+		}
+	}
+	for _, info := range committed.Entries {
+		if entry, isListed := presentEntry(l.directory.kind, info); isListed {
+			entries = append(entries, entry)
+		}
+	}
+	return entries, committed.NextToken, nil
+}
+
+func (l *listing) listCommittedEntries(token []byte) (cowstore.Page, error) {
 	v, kind := l.volume, cowstore.ListingDirectory
 	switch l.directory.kind {
 	case kindHistory:
@@ -113,9 +181,9 @@ func (l *listing) listCommittedEntries() (cowstore.Page, error) {
 	case kindVersionIndex:
 		kind = cowstore.ListingWithDeleted
 	}
-	page, err := v.namespace.listPage(v.ctx, kind, v.inodes.getEntryName(l.directory), l.nextToken)
+	page, err := v.namespace.listPage(v.ctx, kind, v.inodes.getEntryName(l.directory), token)
 	if err == nil && kind == cowstore.ListingWithDeleted {
-		page.Entries, err = v.omitRenamedFiles(page.Entries, len(l.nextToken)+len(page.NextToken) > 0)
+		page.Entries, err = v.omitRenamedFiles(page.Entries, len(token)+len(page.NextToken) > 0)
 	}
 	return page, err
 }

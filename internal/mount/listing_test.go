@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -31,15 +32,39 @@ func addCopies(client *clienttest.Client, pageCount int) (names []string) {
 
 func readNames(t *testing.T, l *listing, offset int) (names []string) {
 	for {
-		entries, err := l.readEntries(uint64(offset + len(names)))
+		entries, err := l.readEntries(uint64(offset))
 		require.NoError(t, err)
 		if len(entries) == 0 {
 			return names
 		}
 		for _, entry := range entries {
-			names = append(names, entry.name)
+			names, offset = append(names, entry.name), int(entry.offset+1)
 		}
 	}
+}
+
+func TestSeekToAnEvictedPageOfAChangedDirectory(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, _ uint64) {
+		addCopies(client, maxRetainedPageCount+1)
+		l := fs.newListing(fs.inodes.getRoot())
+		names, firstPageEnd := readNames(t, l, 0), len(l.pages[0].nameHashes)
+		require.Nil(t, l.pages[0].entries)
+		removed := []string{names[10], names[200], names[firstPageEnd-1], names[firstPageEnd]}
+		client.MustUpdate(func(transaction *cowstore.Transaction) error {
+			for _, name := range removed {
+				require.NoError(t, transaction.Remove("/"+name))
+			}
+			for index := range 100 {
+				require.NoError(t, transaction.Copy("/file", fmt.Sprint("/added.", index)))
+			}
+			return nil
+		})
+		isRemoved := func(name string) bool { return slices.Contains(removed, name) }
+		for _, offset := range []int{100, firstPageEnd - 1, 1} {
+			expected := slices.DeleteFunc(slices.Clone(names[offset:]), isRemoved)
+			require.True(t, slices.Equal(expected, readNames(t, l, offset)), "offset=%d", offset)
+		}
+	})
 }
 
 func TestVersionIndexOmitsARenamedFileOfAnotherPage(t *testing.T) {

@@ -81,7 +81,7 @@ func presentEntry(directoryKind inodeKind, info cowstore.FileInfo) (directoryEnt
 	case kindHistory:
 		return directoryEntry{name: fmt.Sprint(uint64(info.Version), path.Ext(name)), fileType: info.Type}, isFile
 	}
-	return directoryEntry{name, info.Type, info.Identity}, name != versionIndexName
+	return directoryEntry{name: name, fileType: info.Type, identity: info.Identity}, name != versionIndexName
 }
 
 // describeVersionDirectory returns zero for a zero subject, which stands for an absent entry.
