@@ -82,6 +82,7 @@ func (a *application) warmCache(ctx context.Context, diskCache diskCacheFlags, p
 		return err
 	}
 	defer client.Close()
+	client.RetainDiskCache()
 	w := &cacheWarmer{client: client, capacity: diskCache.size}
 	w.readers, ctx = errgroup.WithContext(ctx)
 	w.readers.SetLimit(1 + maxWarmedFileCount)
@@ -160,13 +161,14 @@ func (w *cacheWarmer) readFile(ctx context.Context, path string) error {
 	return w.checkCache()
 }
 
-// checkCache fails once further downloads would not stay in the cache, or would evict the earlier ones. Files can share
-// blocks, so their sizes do not show that beforehand.
+// checkCache fails once further downloads would not stay in the cache. Files can share blocks, so their sizes do not
+// show that beforehand.
 func (w *cacheWarmer) checkCache() error {
-	if int64(w.client.Statistics().DownloadedBytes) > w.capacity {
+	err := w.client.CheckDiskCache()
+	if errors.Is(err, cowstore.ErrDiskCacheFull) {
 		return newUsageError("the files do not fit in --disk-cache-size %s", units.FormatSize(w.capacity))
 	}
-	return w.client.CheckDiskCache()
+	return err
 }
 
 // capacityChecker is io.Discard that fails as checkCache does.

@@ -91,6 +91,26 @@ func TestDiskCacheServesThePartsOfABlockThatItHas(t *testing.T) {
 	require.Less(t, m.measureDownload(map[string]string{"original": original}, flags...), 2000)
 }
 
+func TestWarmFailsIfPartlyCachedFilesDoNotFit(t *testing.T) {
+	m, directory := newMount(t, startCluster(t)), t.TempDir()
+	warm := func(paths ...string) (string, error) {
+		arguments := append([]string{"warm", "--cache-directory", directory, "--disk-cache-size", "64MiB"}, paths...)
+		output, err := m.cluster.NewCommand(t, arguments...).CombinedOutput()
+		return string(output), err
+	}
+	for _, name := range []string{"first", "second"} {
+		m.putContent(name, string(clustertest.GenerateContent(36<<20)))
+		output, err := warm(m.root + "/" + name)
+		require.NoError(t, err, output)
+	}
+	output, err := warm(m.root + "/second")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "downloaded 0 B")
+	output, err = warm(m.root+"/second", m.root+"/first")
+	require.Error(t, err, output)
+	require.Contains(t, output, "do not fit in --disk-cache-size")
+}
+
 func TestDiskCacheUnderTheMountPointIsRefused(t *testing.T) {
 	m := newMount(t, startCluster(t))
 	output, err := m.newCommand("--cache-directory", m.directory+"/cache").CombinedOutput()

@@ -39,6 +39,7 @@ type Cache struct {
 	logger    *slog.Logger
 	// usageMutex keeps the goroutines of this process from each blocking a thread on the lock of the usage file.
 	usageMutex sync.Mutex
+	retention  retention
 
 	errorMutex      sync.Mutex
 	firstWriteError error
@@ -81,7 +82,9 @@ func (c *Cache) createDirectory() error {
 // the spans that the caller must download with the selection's capabilities before it uses any byte of output. Those
 // are never empty if the cache cannot check a capability, so that a server does.
 func (c *Cache) Read(selection block.Selection, output []byte) (missing []block.Span) {
-	file, err := openBlockFile(c.getPath(selection), selection, os.O_RDONLY)
+	filePath := c.getPath(selection)
+	c.retention.addPath(filePath)
+	file, err := openBlockFile(filePath, selection, os.O_RDONLY)
 	if err != nil {
 		return selection.Spans
 	}

@@ -105,14 +105,15 @@ func (c *Cache) scanShard(current *usage, shard int) (files []cachedFile) {
 func (c *Cache) evictSample(current *usage, size int64) error {
 	var sample []cachedFile
 	for scanCount := 0; scanCount < shardCount && len(sample) < minSampleSize; scanCount++ {
-		sample = append(sample, c.scanShard(current, int(current.NextShard%shardCount))...)
+		files := c.scanShard(current, int(current.NextShard%shardCount))
+		sample = append(sample, slices.DeleteFunc(files, func(f cachedFile) bool { return c.retention.hasPath(f.path) })...)
 		current.NextShard++
 	}
 	if current.sumBytes()+size <= c.capacity {
 		return nil
 	}
 	if len(sample) == 0 {
-		return fmt.Errorf("%d bytes do not fit in a cache of %d bytes", size, c.capacity)
+		return fmt.Errorf("%w in a cache of %d bytes", ErrFull, c.capacity)
 	}
 	slices.SortFunc(sample, func(a, b cachedFile) int { return a.usedAt.Compare(b.usedAt) })
 	for _, evicted := range sample[:1+len(sample)/evictionDivisor] {
