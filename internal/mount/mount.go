@@ -72,6 +72,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 		select {
 		case <-unmounted:
 		case <-ctx.Done():
+			options.Logger.Info("unmounting", "cause", context.Cause(ctx))
 			err = mountpoint.DetachOwn(options.Directory, fs.device)
 		}
 	}
