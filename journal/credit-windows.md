@@ -47,6 +47,26 @@ target, and only 6,100 commits and 36,000 reads a second at four times that. Fou
 4. **50 µs for each stream batches nothing when a follower has two.** Flushes now also wait an eighth of the latency, up to 1 ms. A bound by
    concurrency or by rate would have slowed a closed loop on a fast network several times. A follower's packets fell from 10,100 to 6,300 a second in the simulation.
 
+With these changes, three runs of the script with phases of 5 s, not alternated with the others, served 13,500 to 14,900 commits and 47,000 to 69,000
+reads a second at five times the load. A killed leader or a paused proxy failed nothing. Only 7,600 to 13,100 reads a second were in time under that
+overload, fewer than the nominal 20,000, and the steady p99 was 51 to 70 ms for commits. `catalog_start_backlog_outlasts_load.sh` had a slowest
+operation of 217 to 291 ms instead of 40 s.
+
+## One follower is not enough
+
+A second run on VMs (16 proxies) failed nothing in any fault, and still missed the latency limits. A lookup's time follows the follower's apply lag:
+9 to 15 ms on a quiet host, 30 to 41 ms on one with stolen CPU time, and 400 to 550 ms during an overload, while the leader answered in 5 to 7 ms. A slow
+follower is never silent, so its proxies stayed.
+
+| option | result |
+| --- | --- |
+| Move all reads to the fastest follower | Rejected: every proxy would choose the same one |
+| Spread every read over all followers | Rejected: four times the streams, for no gain while they are equal |
+| Stay while the follower is within 1.5 times the best plus 10 ms, and otherwise choose at random by the inverse cube of the latency | Chosen |
+
+In virtual time, with one or both followers at 400 ms for 2 s, under an eighth of those seconds' reads are late. A read at another replica first had a timeout of 200 ms,
+which duplicated reads during a stall of the leader.
+
 ## Commits do not go first
 
 A commit is a later step of an admitted operation, and such steps go first and in order. But every commit is one, so under overload all would be

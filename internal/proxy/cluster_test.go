@@ -48,6 +48,9 @@ type cluster struct {
 	callCounts map[string]int
 }
 
+// replicaKey is the context key of the address that serves a lookup.
+type replicaKey struct{}
+
 // node is one process.
 type node struct {
 	mux      rpc.Mux
@@ -132,7 +135,7 @@ func (c *cluster) startReplica(address string) {
 	rpc.Handle(&replica.mux, protocol.Lookup, func(
 		ctx context.Context, request *protocol.LookupRequest,
 	) (*protocol.LookupResponse, error) {
-		return c.serveLookup(ctx, request)
+		return c.serveLookup(context.WithValue(ctx, replicaKey{}, address), request)
 	})
 	replica.mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {

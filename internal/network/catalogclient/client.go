@@ -28,8 +28,10 @@ type Client struct {
 	leader    *leaderTracker
 	followers *followerSelector
 	proxies   *proxySelector
-	retries   *retry.Budget
-	search    leaderSearch
+	// reads is nil unless the Client is a proxy's own.
+	reads   *readBalancer
+	retries *retry.Budget
+	search  leaderSearch
 	// forwardedReadCount is the number of reads in Forward.
 	forwardedReadCount atomic.Int64
 	clientCount        atomic.Uint64

@@ -197,6 +197,9 @@ func (c *Client) PreferFollowers() {
 
 // tryRead sends a request of protocol.IsServedByFollowers, whose call began at start.
 func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
+	if c.reads != nil && c.followers.isDiverting() {
+		return c.tryBalancedRead(ctx, send)
+	}
 	// A client that has lost the proxies is one of many that have.
 	if c.followers.isDiverting() || c.usesProxies && len(c.ListProxies()) > 0 {
 		err := c.tryFollowers(ctx, send)

@@ -25,6 +25,7 @@ func NewForProxy(
 ) *Client {
 	client := New(scheduler, caller, addresses, timeout)
 	client.proxyName = name
+	client.reads = &readBalancer{scheduler: scheduler, estimates: map[string]*delayEstimate{}}
 	return client
 }
 
