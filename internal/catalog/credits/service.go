@@ -23,6 +23,9 @@ const (
 	maxBatchDelay       = time.Millisecond
 	// A proxy shares a lane until it has sent nothing in it for streamIdleTimeout.
 	streamIdleTimeout = time.Second
+	// A proxy with less than the busiest one's cost over minUsageDivisor, such as one that only samples this replica's
+	// latency, takes nothing from the others' shares.
+	minUsageDivisor = 16
 	// maxPollTime bounds AwaitCredits.
 	maxPollTime = time.Second
 	// A window is sent again once it has changed by more than its share divided by changeDivisor.
@@ -49,6 +52,8 @@ type Service struct {
 type stream struct {
 	// idleTimes has when the proxy ceases to share each lane.
 	idleTimes [protocol.LaneCount]time.Duration
+	// recentCosts has the finished cost, which is halved after each period.
+	recentCosts [protocol.LaneCount]int64
 	// suspendedCosts has the requests that wait for something other than the replica. They enlarge the windows.
 	suspendedCosts [protocol.LaneCount]int64
 	changed        sched.Signal
@@ -113,6 +118,7 @@ func (r *request) finish(start time.Duration) {
 	defer s.mutex.Unlock()
 	r.isFinished = true
 	source := s.getStream(r.proxyName)
+	source.recentCosts[r.lane] += r.cost
 	wasIdle := now >= source.idleTimes[r.lane]
 	if source.idleTimes[r.lane] = now + streamIdleTimeout; wasIdle {
 		s.computeShares(now)
@@ -153,16 +159,27 @@ func (s *Service) updateShares(now time.Duration) {
 		s.batchDelay = min(total.getMeanLatency()/flushLatencyDivisor, maxBatchDelay)
 		s.updateTime = now
 		s.computeShares(now)
+		for _, source := range s.streams {
+			for index := range source.recentCosts {
+				source.recentCosts[index] /= 2
+			}
+		}
 	}
 }
 
 func (s *Service) computeShares(now time.Duration) {
 	var streamCounts [protocol.LaneCount]int64
 	var activeCount int64
+	var maxCosts [protocol.LaneCount]int64
+	for _, source := range s.streams {
+		for index, cost := range source.recentCosts {
+			maxCosts[index] = max(maxCosts[index], cost)
+		}
+	}
 	for _, source := range s.streams {
 		isActive := false
 		for index, idleTime := range source.idleTimes {
-			if now < idleTime {
+			if now < idleTime && source.recentCosts[index] >= maxCosts[index]/minUsageDivisor {
 				streamCounts[index]++
 				isActive = true
 			}
