@@ -70,7 +70,7 @@ func (c *Client) WaitForMembership(ctx context.Context) bool {
 
 // watchMembership returns when ctx ends, every source may have failed, or one lacks the topic.
 func (c *Client) watchMembership(ctx context.Context) {
-	var version uint64
+	version, nextChangeTime := uint64(0), c.scheduler.Now()
 	for failureCount := 0; failureCount <= len(c.ListAddresses()) && ctx.Err() == nil; {
 		response, err := c.AwaitChange(ctx, protocol.MembershipTopic.TopicDescriptor, version)
 		if err != nil {
@@ -86,6 +86,11 @@ func (c *Client) watchMembership(ctx context.Context) {
 			}
 			version = response.Version
 			c.adoptMembership(&membership)
+			// During an election, replicas may name each other as the leader, and each answer moves the watch.
+			if c.scheduler.Now() < nextChangeTime {
+				_ = sched.Sleep(ctx, c.scheduler, watchBackoff.DrawDelay(c.scheduler, 0)) // The loop tests ctx.
+			}
+			nextChangeTime = c.scheduler.Now() + watchBackoff.Initial
 		} else {
 			c.refreshBlockServers(ctx)
 		}
