@@ -34,6 +34,7 @@ var proxyFaults = []action[func(*fault) bool]{
 		return f.crashHosts(f.pickHosts(f.proxies, len(f.proxies)), f.drawOutage())
 	}},
 	{"crash of a proxy that has forwarded a write", 4, (*fault).crashForwardingProxy},
+	{"crash of a catalog that has not answered a proxy", 2, (*fault).crashCatalogBeforeAnswer},
 	{"pause of a proxy", 4, func(f *fault) bool { return f.pauseHost(f.proxies, 3*f.drawOutage()) }},
 	{"partition of a proxy", 4, func(f *fault) bool {
 		return len(f.proxies) > 0 && f.isolateProxies(pickRandom(f.Random, f.proxies...).name)
@@ -148,6 +149,18 @@ func (f *fault) crashForwardingProxy() bool {
 	f.cause = f.waitForRequest(method, 2*time.Hour)
 	targets := f.pickHosts(f.proxies, 1)
 	return len(targets) > 0 && targets[0].name == f.cause.Source && f.crashHosts(targets, f.drawOutage())
+}
+
+// crashCatalogBeforeAnswer leaves only a proxy knowing that a commit may have taken effect (R7).
+func (f *fault) crashCatalogBeforeAnswer() bool {
+	rule := &virtual.Rule{LossProbability: 1, Matches: func(packet virtual.Packet) bool {
+		return packet.Method == protocol.Commit.Descriptor && packet.IsResponse && isProxy(packet.Destination)
+	}}
+	f.network.Rules = append(f.network.Rules, rule)
+	f.waitForRequest(protocol.Commit.Descriptor, 2*time.Hour)
+	f.network.Rules = removeElement(f.network.Rules, rule)
+	catalogs := f.listCatalogHosts()
+	return rule.HitCount > 0 && f.crashHosts(f.pickHosts(catalogs, len(catalogs)), f.DrawDuration(time.Minute, time.Hour))
 }
 
 // isolateProxies separates the proxies whose names have prefix from one kind of host or from all, perhaps one way.
