@@ -23,7 +23,7 @@ Each archive is about 300 KB. The recorder changes one thing in the release: cer
 | Append the command to each log, with terms in the order of the logs | Unsafe, as found on paper. While a follower replaces its own entry by the leader's, its log ends in an old term, and a replica that lacks a commit can get its vote |
 | **Apply the highest log, raise the level, and install the result on every replica as a snapshot** | Chosen |
 
-The chosen one writes no log, and no restart marker that accepts a disk. Each state changes in one atomic step, and a replica already handles
+The chosen one writes no log entry, and no restart marker that accepts a disk. Each state changes in one atomic step, and a replica already handles
 a state that is ahead of its log, because a crash can follow the installation of any snapshot. Its conditions are those of a recovery: every
 member's directory, and an intact majority. The directories that `init` wrote do not count as intact, since an operator who copied
 them to the machines still has them, and migrating those would replace the catalog by an empty one.
@@ -43,6 +43,9 @@ hears level 1 from a catalog ignores its map, and logs the command.
   migrated cluster became healthy. The recorded cluster showed it at once.
 - A leader of v0.3.0 reports that it supports level 2, and that there is nothing to finalize. The new `upgrade finalize` would have printed success
   in a mixed cluster. It now compares with its own level.
+- The migration first left the generations alone. If v0.3.0 had run at level 1, and v0.1.0 had then replaced two disks, the third replica
+  remembered generations that those lacked. Starting last, it fenced both, and the catalog waited for `trust-disk`. The script of an earlier
+  bug showed it. The migration now gives every intact replica all known generations, and the consensus code needs no exception for them.
 - A recorded log of the unreleased level would fail at each change of that level. `TestRecordedLogs` records one in each run instead, which checks
   that every command is covered, until `make format-archive` freezes it.
 

@@ -19,17 +19,25 @@ type StoppedReplica struct {
 // the plan on its source. Each replica changes atomically, and a repeated call completes an interrupted one.
 func Migrate(replicas []StoppedReplica, migrateSource func(core.Migration) error) error {
 	var disks []core.StoppedReplica
+	var logs []*raftlog.Log
 	for _, replica := range replicas {
 		log, contents, err := raftlog.Open(replica.buildLogOptions())
 		if err != nil {
 			return err
 		}
 		defer log.Close()
+		logs = append(logs, log)
 		disks = append(disks, core.StoppedReplica{
-			Name: replica.Name, Log: contents, Machine: replica.Machine, NeedsMigration: replica.NeedsMigration,
+			Name: replica.Name, Address: replica.Address,
+			Log: contents, Machine: replica.Machine, NeedsMigration: replica.NeedsMigration,
 		})
 	}
 	plan, err := core.PlanMigration(disks)
+	for index, localState := range plan.LocalStates {
+		if err == nil && localState != nil {
+			err = logs[index].WriteLocalState(localState)
+		}
+	}
 	if err == nil && replicas[plan.SourceIndex].NeedsMigration {
 		err = migrateSource(plan)
 	}

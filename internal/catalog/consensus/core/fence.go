@@ -102,13 +102,11 @@ func (f *fence) admitHeader(header *consensuspb.Header) bool {
 	isOutdated := f.generations.Find(address).IsBelow(received.Find(address))
 	isSenderCurrent := level == f.level &&
 		!received.Find(header.FromAddress).IsBelow(f.generations.Find(header.FromAddress))
-	// v0.1.0 recovered a disk without drawing a generation, so a missing one does not prove that a migrated disk is old.
-	isKnownStale := f.isStale || f.level >= feature.MinLevel || f.generations.Find(address) != nil
 	var isRaised bool
 	switch f.generations, isRaised = f.generations.Merge(received...); {
 	case isOutdated:
 		f.recordFencing()
-		f.engine.beginRecovery("another machine or disk has run as this replica", isKnownStale)
+		f.engine.beginRecovery("another machine or disk has run as this replica", true)
 	case isRaised:
 		f.saveState()
 		f.engine.election.discardVotes()

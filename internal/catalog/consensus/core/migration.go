@@ -15,9 +15,9 @@ import (
 
 // StoppedReplica is the disk of a replica that is not running.
 type StoppedReplica struct {
-	Name    string
-	Log     raftlog.Contents
-	Machine StateMachine
+	Name, Address string
+	Log           raftlog.Contents
+	Machine       StateMachine
 	// NeedsMigration is true if the state is at a feature level at which this release does not run.
 	NeedsMigration bool
 }
@@ -31,6 +31,8 @@ type Migration struct {
 	Commands [][]byte
 	Index    uint64
 	Metadata []byte
+	// LocalStates has nil or a new raftlog.Contents.LocalState for each replica. They are written first.
+	LocalStates [][]byte
 }
 
 type replicaFilter func(*inspectedReplica) bool
@@ -38,6 +40,7 @@ type replicaFilter func(*inspectedReplica) bool
 type inspectedReplica struct {
 	StoppedReplica
 	*storage
+	local    *consensuspb.LocalState
 	isIntact bool
 }
 
@@ -53,6 +56,7 @@ func PlanMigration(stopped []StoppedReplica) (plan Migration, err error) {
 		// The new position exceeds every other in both parts, so Raft replaces the result of an earlier attempt.
 		term, plan.Index = max(term, replicas[index].state.Term+1), max(plan.Index, replicas[index].getEnd().index+1)
 	}
+	plan.LocalStates = shareGenerations(replicas)
 	// Replicas that an interrupted migration has changed are outdated if the others could commit without them.
 	source := findHighestLog(replicas, func(r *inspectedReplica) bool { return r.NeedsMigration || r.hasEntries() })
 	commands, membership := source.listUnappliedCommands()
@@ -75,7 +79,27 @@ func inspectReplica(stopped StoppedReplica) (*inspectedReplica, error) {
 	first := loaded.membership
 	hasRun := first != nil && loaded.getEnd() != position{first.GetFoundingTerm(), first.Index}
 	isIntact := isComplete && hasRun && stopped.Log.Freshness != raftlog.Stale && !local.IsStale
-	return &inspectedReplica{stopped, loaded, isIntact}, nil
+	return &inspectedReplica{stopped, loaded, local, isIntact}, nil
+}
+
+// shareGenerations gives the intact replicas every known generation. v0.1.0 recovered a disk without drawing one, so
+// the generation that another replica remembers would fence a current disk. Only a lower one proves that a disk is old.
+func shareGenerations(replicas []*inspectedReplica) (localStates [][]byte) {
+	var known consensuspb.Generations
+	for _, r := range replicas {
+		known, _ = known.Merge(r.local.Generations...)
+	}
+	localStates = make([][]byte, len(replicas))
+	for index, r := range replicas {
+		if own := consensuspb.Generations(r.local.Generations).Find(r.Address); own != nil {
+			r.isIntact = r.isIntact && !own.IsBelow(known.Find(r.Address))
+		}
+		if r.isIntact && r.NeedsMigration {
+			r.local.Generations = known
+			localStates[index] = consensuspb.MustMarshal(r.local)
+		}
+	}
+	return localStates
 }
 
 func (r *inspectedReplica) hasEntries() bool { return r.getEnd().index > r.getBaseIndex() }

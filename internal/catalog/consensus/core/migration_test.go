@@ -31,7 +31,9 @@ func newStoppedReplica(name string, terms ...uint64) StoppedReplica {
 		log.State.Term = term
 		log.Entries = append(log.Entries, &raftpb.Entry{Term: &term, Index: new(uint64(3 + offset)), Data: []byte(name)})
 	}
-	return StoppedReplica{Name: name, Log: log, Machine: stoppedMachine{applied: position{1, 2}}, NeedsMigration: true}
+	return StoppedReplica{
+		Name: name, Address: name, Log: log, Machine: stoppedMachine{applied: position{1, 2}}, NeedsMigration: true,
+	}
 }
 
 func markMigrated(replica StoppedReplica, applied position) StoppedReplica {
@@ -67,4 +69,18 @@ func TestMigrationKeepsCommitsThatFollowedAnInterruptedOne(t *testing.T) {
 func TestMigrationRefusesTheDirectoriesThatInitLeft(t *testing.T) {
 	_, err := PlanMigration([]StoppedReplica{newStoppedReplica("a"), newStoppedReplica("b"), newStoppedReplica("c", 2)})
 	require.ErrorContains(t, err, "have never run (a, b)")
+}
+
+// v0.1.0 has replaced the disk of a, which therefore has no generation. The disk of b is an old one.
+func TestMigrationSharesTheGenerationsWithCurrentDisks(t *testing.T) {
+	encodeGenerations := func(generations ...*consensuspb.Generation) []byte {
+		return consensuspb.MustMarshal(&consensuspb.LocalState{Generations: generations})
+	}
+	a, b, c := newStoppedReplica("a", 2), newStoppedReplica("b", 2), newStoppedReplica("c", 2)
+	old, known := &consensuspb.Generation{Address: "b", Counter: 1}, &consensuspb.Generation{Address: "b", Counter: 2}
+	b.Log.LocalState = encodeGenerations(old)
+	c.Log.LocalState = encodeGenerations(&consensuspb.Generation{Address: "a", Counter: 1}, known)
+	plan, err := PlanMigration([]StoppedReplica{a, b, c})
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{c.Log.LocalState, nil, c.Log.LocalState}, plan.LocalStates)
 }
