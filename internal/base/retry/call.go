@@ -14,7 +14,7 @@ var (
 	overloadBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Limit: 2 * time.Second}
 )
 
-const promotionInterval = 4
+const promotionInterval = 8
 
 // Call is the state of one request with its retries. It is not safe for concurrent use. Each Wait method reports
 // whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline, or
