@@ -9,6 +9,20 @@ handshake, which costs 938 µs of CPU time against 27 for a request, and two thi
 | gets at the block servers for each block read, with 1,000 quiet clients | 4.2 | 1.64 |
 | calls of a typical read; of a typical publish | | 2; 4 |
 
+**Busy clients lose 8% at 64 KiB.** These are the publishes/s of `studio` with 6 servers and 16 clients, on tmpfs and 10 cores of a quiet 32-core VM, in three alternating runs of 6 s.
+The ranges overlap, but runs on a busy VM agree in direction.
+
+| blocks | v0.3.0 | with 2 proxies | without |
+| --- | --- | --- | --- |
+| 64 KiB | 1,122; 1,515; 1,403 | 1,219; 1,284; 1,288 | 1,365; 1,370; 1,484 |
+| 4 MiB | 58; 99; 100 | 81; 97; 103 | |
+
+Their blocks go directly after the first 8 MiB. Their lookups and commits do not, and the proxies take 0.5 ms of CPU time for each publish, of 7.5 in all. Letting a busy
+client call the replicas would regain that, and give up the bound on their load.
+
+With `direct_transfer_size=8KiB`, a read takes 3 calls. At 60 publishes/s from 200 clients, pausing and killing block servers raised no second's p99 above 40 ms. A paused proxy cost 1.1 s, and
+the loss of the other 3.6 s. No operation failed.
+
 ## Decisions
 
 **The walk is a prefetch.** It fills the client's node cache and table of loads, and the ordinary read then finds everything there. A node is cached under the
@@ -45,3 +59,5 @@ writing the root first, which saves the seek only if no other request comes betw
 - `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.
 - A walk's levels are separate requests from the proxy, also if one server has them all.
 - A writer's reads of its base load nodes singly.
+- **Aged files** still write 2.6 times the bytes, as last measured in v0.3.0. By reasoning, a leaf at its bound of 5% must free as many hidden bytes as a patch hides, and copies
+  several times that to do so. Headroom for clones would spare about half of the publishes, which gives 1.8. Reaching 1.5 needs a looser bound.

@@ -51,6 +51,19 @@ it, so differences under 20 points mean nothing.
 | the process admits a share that keeps its timers on time | 89% | 79% | 98% |
 | the same with the clients on other cores, so that only the proxies shed (base 210) | 89% | 79% | 94% |
 
+The acceptance script measures its own peak first. With the final code, three runs at once on a quiet 32-core VM gave:
+
+| peak, publishes/s | at 2 times | at 5 times | at half, afterwards |
+| --- | --- | --- | --- |
+| 183 | 109% | 96% | 95% |
+| 221 | 80% | 84% | 98% |
+| 246 | **64%** | 73% | 99% |
+| 283, without proxies | 77% | 83% | 98% |
+
+So it misses its threshold of 70% at times: goodput under overload is 160 to 200 whatever the peak. **A mild overload is the worst,** with 100 to 140 at 240
+to 310 offered. Operations then take 130 to 250 ms, and a process has too few in progress to tell its open loop from a closed one. The next step is a proxy that
+also counts the latency of its lookups. Proxies do not raise this peak, because they share the four cores.
+
 | wrong guess | what showed it |
 | --- | --- |
 | A low priority at the server keeps retries from displacing new requests | In the third row throughput was at the peak, and 70% of it was late. A delay holds back a client's new operations too, so the queue often had room, and the retries took it. Each success refunded the next |
@@ -58,8 +71,13 @@ it, so differences under 20 points mean nothing.
 | Shedding each operation whose timer is late is enough | To shed 80%, 80% of the timers must be late, so the delay grows with the load. A share that is adjusted by each sample holds it constant |
 | Late operations can wait for their timeout | The load generator has 8,192 slots, and a real program its memory. Both fill with late operations, by reasoning in 3 s |
 | So the backlog can drop operations after 0.5 s | In the simulation at full size, one election then failed 37% of the operations of 2 s. With 3 s it fails none |
+| Letting every fourth retry compete equally, against starvation, costs little | That holds only once the budget is empty, and a quiet client's is full. With 2,000 clients on modelled hard disks, 40 reads/s were in time, against 68 in v0.3.0. Every eighth gives 60 and 67 |
+| A floor of operations in progress is harmless | The process ran near it, and admitted late operations there: 133 of 240 at twice the load. Excluding them, halving the gain and starting at 320 operations gave 197 |
 | A refusal can name a fixed delay | On VMs that stall for 0.1 to 0.5 s, the slowest 1% waited for 4 s in no call. The delay now grows with the time for which the queue has been shedding |
 | The priorities of short timeouts suit every timeout | Beside a hung disk, a burst was refused at 150 ms, and the read p99 exceeded 500 ms in 4 of 16 runs, against 0 of 40 before. Requiring 1 s of standing delay gave 0 of 48. Requiring it for puts too raised the publishes' median p99 from 2.4 to 3.6 s |
+
+**What one mode costs.** With 32 clients and a timeout of 3 s on modelled hard disks at five times the peak, 59 and 61 reads/s are in time, against 78 in one run of v0.3.0.
+The probable causes, not separated, are the second of standing delay, and that the concurrency limit no longer starts at 16.
 
 **Rejected by reasoning:** shedding in a process with a few hundred workers. A closed loop saturates its processors by design, would lose a tenth of its
 throughput to the target on timers, and would starve the workers that were shed.

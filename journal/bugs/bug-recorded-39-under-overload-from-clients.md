@@ -12,3 +12,6 @@ That spread neither shows nor excludes a regression.
 
 **No script.** In virtual time it does not show: `TestOverloadedClusterHoldsItsPeakAndRecovers -clients 2000` served 69 reads/s within the limits.
 On real processes it needs saturated cores, and the runs above differ eightfold, so no threshold would be dependable.
+
+**With [one retry policy](../retry-policy.md) and proxies** it is less severe, and still open. 2,000 clients offered 900 publishes/s with `--timeout 3s` to six block servers on 6 cores of a busy VM.
+In three alternating runs, 2,453, 2,279 and 2,168 of 6,000 reads/s were in time, against 1,805, 1,778 and 1,243 in v0.3.0. A closed loop serves about 4,400 there.

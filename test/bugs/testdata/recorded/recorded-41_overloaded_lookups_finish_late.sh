@@ -3,7 +3,7 @@
 # Expected (O11): most calls are prompt or fail. Observed: most succeed after more than 1 s.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 build_client slow_lookups.go slow_lookups
-start_cluster --catalogs 1 --block-servers 3 --insecure
+start_cluster --catalogs 1 --proxies 0 --block-servers 3 --insecure
 cowstore mkdir /directory >/dev/null || report_setup_error "mkdir failed"
 worker_count=200
 ! $is_control || worker_count=4
