@@ -95,7 +95,10 @@ func (s *Service) checkDeparture(ctx context.Context, request departure) (isStop
 			case request.isForced:
 			case isRemoval && request.store != 0 && len(stores) == 0:
 				// The map no longer says which partitions a failed store has.
-				partitionCount = s.getSummary().countEndangeredPartitions()
+				if partitionCount = s.getSummary().countEndangeredPartitions(); partitionCount == 0 {
+					partitionCount = s.countUnconfirmedPartitions(startTime)
+					isOverdue = now-startTime > pingTimeoutCount*s.detector.getTimeout()
+				}
 			case isStopped:
 				partitionCount = s.countLastCopies(stores, matchRunningSince(startTime))
 				if s.countLastCopies(stores, matchAnyServer) == 0 {
@@ -147,12 +150,9 @@ func describeShortfall(subject string, byteCount int64) string {
 // countLastCopies counts the partitions of stores of which no other server has reported every block. It considers the
 // servers that are up and satisfy isRunning.
 func (s *Service) countLastCopies(stores []*storeEntry, isRunning func(*serverEntry) bool) (count int64) {
-	now := s.options.Scheduler.Now()
-	isIntact := func(replica *replicaEntry) bool {
-		holder, report := replica.store.server, replica.report
-		return holder != stores[0].server && s.detector.isUp(holder, now) && !holder.hasOverdueHeartbeat() &&
-			report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited && isRunning(holder)
-	}
+	isIntact := s.matchIntactReplica(func(holder *serverEntry) bool {
+		return holder != stores[0].server && isRunning(holder)
+	})
 	for _, store := range stores {
 		for id := range store.replicas {
 			partition := s.clusterMap.getPartition(id)
@@ -162,6 +162,30 @@ func (s *Service) countLastCopies(stores []*storeEntry, isRunning func(*serverEn
 		}
 	}
 	return count
+}
+
+// countUnconfirmedPartitions counts the partitions that may rely on a server that has answered no ping sent at or after
+// since. The summary counts the copies of a server that has just stopped.
+func (s *Service) countUnconfirmedPartitions(since time.Duration) (count int64) {
+	isIntact := s.matchIntactReplica(matchRunningSince(since))
+	isUnconfirmed := func(replica *replicaEntry) bool { return !replica.store.server.confirmRunning(since) }
+	for _, partition := range s.clusterMap.partitions {
+		if !partition.hasCompleteCopy(isIntact) && (slices.ContainsFunc(partition.members, isUnconfirmed) ||
+			slices.ContainsFunc(partition.formerMembers, isUnconfirmed)) {
+			count++
+		}
+	}
+	return count
+}
+
+// matchIntactReplica matches the replicas that report no missing block, on servers that are up and satisfy isRunning.
+func (s *Service) matchIntactReplica(isRunning func(*serverEntry) bool) func(*replicaEntry) bool {
+	now := s.options.Scheduler.Now()
+	return func(replica *replicaEntry) bool {
+		holder, report := replica.store.server, replica.report
+		return s.detector.isUp(holder, now) && !holder.hasOverdueHeartbeat() &&
+			report.GetHasCopy() && report.MissingCount == 0 && !report.IsUnaudited && isRunning(holder)
+	}
 }
 
 func (p *partitionEntry) mayNeedStore(id uint64) bool {

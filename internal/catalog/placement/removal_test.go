@@ -1,11 +1,13 @@
 package placement
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -38,4 +40,28 @@ func TestRemovedServerIsNotLostWhileThoseThatStoppedWithItCountAsUp(t *testing.T
 	require.False(t, h.getServerInfo(0).Up)
 	require.True(t, h.getServerInfo(1).Up)
 	require.Len(t, h.clusterMap.servers[0].stores, 1)
+}
+
+// advancingScheduler advances the harness's clock instead of waiting.
+type advancingScheduler struct{ *harness }
+
+func (s advancingScheduler) Wait(_ context.Context, _ <-chan struct{}, timeout time.Duration) bool {
+	s.now += timeout
+	return false
+}
+
+func TestFailedStoreIsNotRemovedWhileStoppedServersCountAsUp(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.options.Scheduler = advancingScheduler{h}
+	// A failed store is not registered.
+	removal := departure{server: "server-0", store: 99, state: removedState}
+	_, err := h.checkDeparture(t.Context(), removal)
+	require.NoError(t, err)
+
+	h.now += time.Millisecond
+	h.requests = h.requests[:1]
+	h.sendHeartbeats()
+	require.True(t, h.getServerInfo(1).Up)
+	_, err = h.checkDeparture(t.Context(), removal)
+	require.ErrorIs(t, err, errcode.Conflict)
 }
