@@ -136,9 +136,11 @@ func (m *storeManager) claimStore(configured config.Store) (claimedStore, error)
 // validateDirectory refuses what is probably a typing error: a directory without a parent, inside or around another
 // store, or with other files.
 func (m *storeManager) validateDirectory(directory string) error {
+	resolved := resolveDirectory(directory)
 	for _, entry := range m.set.ListEntries() {
 		other := filepath.Clean(entry.Directory)
-		if strings.HasPrefix(directory, other+"/") || strings.HasPrefix(other, directory+"/") {
+		// An access to the disk of a failed store may hang.
+		if areNested(directory, other) || !entry.HasFailed() && areNested(resolved, resolveDirectory(other)) {
 			return fmt.Errorf("it would contain, or be inside, the store in %s", other)
 		}
 	}
@@ -154,6 +156,21 @@ func (m *storeManager) validateDirectory(directory string) error {
 		return fmt.Errorf("it is not empty and holds no store: it has %q", files[0].Name())
 	}
 	return nil
+}
+
+func areNested(first, second string) bool {
+	return strings.HasPrefix(first, second+"/") || strings.HasPrefix(second, first+"/")
+}
+
+// resolveDirectory follows the symlinks in the part of directory that exists.
+func resolveDirectory(directory string) string {
+	if resolved, err := filepath.EvalSymlinks(directory); err == nil {
+		return resolved
+	}
+	if parent := filepath.Dir(directory); parent != directory {
+		return filepath.Join(resolveDirectory(parent), filepath.Base(directory))
+	}
+	return directory
 }
 
 func (m *storeManager) closeStore(_ context.Context, location *protocol.StoreLocation) (*protocol.Empty, error) {

@@ -214,6 +214,7 @@ func TestStoreCommandsRefuseMistakes(t *testing.T) {
 	for directory, expected := range map[string]string{
 		filepath.Join(parent, "absent", "store"):    "no such file",
 		filepath.Join(parent, "link"):               "second path",
+		filepath.Join(parent, "link", "inner"):      "inside",
 		filepath.Join(stores[0].Directory, "inner"): "inside",
 		stores[2].Directory:                         "in use",
 		parent:                                      "not empty",
