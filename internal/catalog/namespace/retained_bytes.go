@@ -46,7 +46,8 @@ func checkRetainedBytes(reader state.Reader, quota *protocol.Quota) error {
 	}
 	current := GetSettings(reader)
 	return errcode.QuotaExceeded.Errorf("%q retains %s of replaced and deleted versions, more than "+
-		"retained_quota_factor=%d times its quota of %s: it accepts new data again as they pass retention=%s",
+		"retained_quota_factor=%d times its quota of %s: it accepts new data again as they pass retention=%s, or "+
+		"after an administrator purges that whole path",
 		quota.Path, units.FormatSize(int64(retainedBytes)), current.RetainedQuotaFactor,
 		units.FormatSize(int64(quota.GetLimitBytes())), units.FormatDuration(current.Retention))
 }
