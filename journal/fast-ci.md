@@ -50,3 +50,9 @@ Six checks failed. Five were consequences of that hour's commits. `TestConnectio
 
 Content is now a function of a counter, so a test that has a process to itself writes the same bytes in every run. Names of temporary files,
 the choices of `test/history` and the timing of real processes are still random.
+
+## Later in the release
+
+With the release's new tests, at a load average of about 200, a run took 720 s and 8,300 CPU seconds. `TestPermanentFault` took 355 s of them on 4 slots, and
+now has 8. The simulation at full size came later, and adds 380 CPU seconds. **A run on 2 cores is untested:** one that was pinned to two cores of the
+busy VM had only finished its builds after 15 minutes, and was stopped. By its CPU time it takes 50 to 75 minutes.

@@ -44,6 +44,7 @@ An overload of 8 s, longer than the proxies' queues hold, fell to 14,800 publish
 All clients share one process here, and so its bound on shed operations.
 The publishes' ceiling is the model's 50 µs for an entry. On that first build, a quarter of the proxies killed, a silent follower and a silent rack failed
 nothing, and exactly the rack's 40 servers were marked down. Killing all proxies failed 5,964 publishes and 41,418 reads, for the same cause, without a collapse.
+On the last build it failed none, and the limits held after 1 s, so **in this model the rest of the remedy suffices without standalone proxies,** once the clients are connected.
 
 | packets a second, in and out | v0.3.0 | with 16 proxies |
 | --- | --- | --- |
