@@ -7,3 +7,6 @@ do not have. The smallest cluster that shows them is the baseline's second one, 
 
 **The second question,** written after the first run: the credit windows and the client's hold-off explained that run's misses, in the metrics and in a simulation.
 Do the new ones meet the limits on hosts that stall, and what limits the rate at four times the load once the proxies' hosts do not? The same 160 cores are divided into 16 proxies and 16 load hosts.
+
+**The third question,** written after the second run: its tails came from proxies that kept reading from a follower whose applier lagged. Do they go once
+reads move to the fastest replica? A lag needs hosts of unequal speed, so the cluster is the same.
