@@ -29,6 +29,18 @@ Five simulated replicas with a log write of 1 ms, 6,000 commits a second, and 10
 So reads beside commits pay up to 1.5 ms on a fast network. Three real replicas in one process, at a load average above 200, showed no difference beyond the noise in three alternating runs:
 7,400 to 8,200 sequential read barriers a second before and 5,700 to 8,000 after, and 3,800 to 5,500 against 3,200 to 6,900 commits from 16 clients.
 
+**One packet a millisecond is no upper bound on a fast network.** A leader whose round has ended is idle, and starts the next at once. The test's bound for 0.2 ms was first 1.2, and is 2.
+A second reader, a model, varied the code and the load at that round trip:
+
+| variant | sent; received | mean commit | mean read |
+| --- | --- | --- | --- |
+| as built | 1.6; 2.5 | 1.9 ms | 2.1 ms |
+| no exception for an idle replica, which also delays sequential requests | 1.0; 1.0 | 3.4 ms | 3.6 ms |
+| rounds of 0.5 ms, which the test rejects | 2.5; 3.3 | 1.9 ms | 1.3 ms |
+| as built, with the reads alone | **5.0; 5.1** | | 0.7 ms |
+
+So the bound describes this load, and the general one is a packet each round trip. At 2 ms, reads alone cause 1.0.
+
 Reads used to be grouped twice: for up to 1 ms before the core, and then for its round. A group now stays open until the core requests its index. That removes a timer and a mutex,
 and by reasoning half a millisecond. In closed loops it gained 10% with 16 readers and lost 12% with 256.
 

@@ -40,3 +40,24 @@ The small load is 6,000 commits and 40,000 lookups a second. These are three alt
 
 The commits are within their limit of 500 ms, but their p99 is ten times the usual. The lookups' p99 misses its limit in two runs, as it does without a burst in this benchmark, whose first seconds are cold.
 The last large commit waits 25 s, so a slower machine would exceed the default timeout of 30 s. Only staging would change that, or the commits' latency.
+
+## On slow links
+
+Eight sequential commits of 7.7 MB (1,900 symlinks with targets of 4 KB), on three replicas whose links send 100 Mbit/s. Single runs on a shared 32-core VM, at a load average near 100:
+
+| | changes of leader | duration |
+| --- | --- | --- |
+| v0.3.0 | 1; at 50 Mbit/s, 3 | 22 s; 38 s |
+| with announcements | 9; 7; 9 | 40; 35; 35 s |
+| with the fix below | **0; 0; 0;** at 50 Mbit/s, 0 | 36; 39; 37 s; 64 s |
+
+**Wrong guess:** that paced rounds kept heartbeats behind the large entry. The logs showed no election, only transfers from healthy leaders, which the node check had declared unfit.
+
+A waiting client asks the followers who leads, and the leader offsets those redirects while the request is [pending](bugs/bug-health-4-slow-request-deposes-leaders.md). That ended when the handler returned.
+But the result repeats each entry, so it needed the link for 0.6 s or more. A trace showed two rounds of 500 ms with redirects and no request before a transfer, which is the evidence that clients do not reach the leader.
+A request is now pending until its large response is written. The cost: a client that is cut off in mid-response counts for the leader until the write's timeout of 30 s, as one in mid-request already did.
+
+v0.3.0 has the same gap, and its transfers in these runs look alike. Why it hit the gap less often was not isolated. Presumably the slower follower's second copy now shares the link with the response.
+
+**Still open:** these commits take 1.7 times as long as in v0.3.0, which fits a link that carries five copies instead of three. The entry after an announcement could refer to it instead of repeating it,
+but then the state, snapshots and backups would have to keep the announced command.

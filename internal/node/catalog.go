@@ -173,7 +173,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	serverOptions := transport.ServerOptions{
-		GetLevel: server.Database.GetLocalLevel, AddArrivingRequests: server.NodeCheck.Clients.AddPendingRequests,
+		GetLevel: server.Database.GetLocalLevel, AddPendingRequests: server.NodeCheck.Clients.AddPendingRequests,
 		GetProxyFlushInterval: server.Credits.GetFlushInterval,
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,

@@ -9,3 +9,6 @@ not help older clients, or a probe that waits behind the large frame.
 
 `TestProbesDuringASlowRequestDeposeNoLeader` fails without the fix, and both scripts pass. Cost: a few atomic operations for each
 request.
+
+A large response that was still being sent did not count, so [large commits on slow links](../speculative-commits.md#on-slow-links) still made leaders resign.
+It now does. `TestRequestIsPendingWhileItsLargeResponseIsSent` fails without that.

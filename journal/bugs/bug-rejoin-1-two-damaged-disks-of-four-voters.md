@@ -12,4 +12,7 @@ go test ./internal/catalog/consensus/simulation -run RandomFaults -first-seed 17
 corrupted, and c rebooted. A recovery needs more than half of the voters to have an intact disk (R14), and two of four are not. So the catalog waits for `trust-disk`, as `status` says,
 although only two of the five disks are damaged. The fault injector counts those five.
 
+**v0.3.0 has it too.** A second model scripted the sequence: keep Raft's messages from d, reboot it until it rejoins as a learner, reboot c, erase a and e, and heal the network.
+Both versions then have no leader after 60 s, and the same alert.
+
 **Not tried.** A rejoining replica's intact disk could count for that condition until its promotion. That needs an argument that it has forgotten no acknowledgement of the earlier membership.

@@ -27,12 +27,12 @@ type ClientCounters struct {
 	requestCount, essentialCount, redirectCount atomic.Uint64
 	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
 	faultDeadline atomic.Int64
-	// pendingCount is the number of requests that are in progress or still arriving.
+	// pendingCount is the number of requests that are being received, executed or answered.
 	pendingCount atomic.Int64
 	hosts        hostTable
 }
 
-// AddPendingRequests is transport.ServerOptions.AddArrivingRequests.
+// AddPendingRequests is transport.ServerOptions.AddPendingRequests.
 func (c *ClientCounters) AddPendingRequests(ctx context.Context, difference int64) {
 	c.pendingCount.Add(difference)
 	c.hosts.recordRequest(feature.GetCaller(ctx).Host).pendingCount.Add(difference)

@@ -49,8 +49,9 @@ type ServerOptions struct {
 	QueuedBytes int64
 	// QueuedRequestCount is the number of small requests that the node's own queues bound. It adds to that limit too.
 	QueuedRequestCount int64
-	// AddArrivingRequests, if set, receives 1 when a client's large request begins to arrive, and -1 when it has ended.
-	AddArrivingRequests func(ctx context.Context, difference int64)
+	// AddPendingRequests, if set, receives 1 when the transfer of a client's large request or response begins, and -1
+	// when it has ended.
+	AddPendingRequests func(ctx context.Context, difference int64)
 	// GetProxyFlushInterval, if set, returns the mean time between two writes to the connection of a proxy.
 	GetProxyFlushInterval func() time.Duration
 }
@@ -208,7 +209,7 @@ func (s *Server) receiveRequest(
 		requests.cancelRequest(header.requestID)
 		responder.requestPayload.Release()
 		if responder.file == nil {
-			respond(client, header, message, failure)
+			s.sendObservedResponse(ctx, client, header, message, failure)
 			return
 		}
 		defer responder.file.Release()
@@ -219,13 +220,27 @@ func (s *Server) receiveRequest(
 func (s *Server) receiveObservedContent(
 	ctx context.Context, client *stream, header frameHeader,
 ) (request rpc.Message, unreadSize int, err error) {
-	const tlsRecordSize = 16 << 10
-	add := s.options.AddArrivingRequests
-	if add != nil && header.bodyLength > tlsRecordSize && rpc.GetPeer(ctx).Role != rpc.RoleServer {
-		add(ctx, 1)
-		defer add(ctx, -1)
+	if s.isTransferObserved(ctx, header.bodyLength) {
+		s.options.AddPendingRequests(ctx, 1)
+		defer s.options.AddPendingRequests(ctx, -1)
 	}
 	return s.receiveAdmittedContent(client, header)
+}
+
+func (s *Server) sendObservedResponse(
+	ctx context.Context, client *stream, header frameHeader, message rpc.Message, failure error,
+) {
+	if s.isTransferObserved(ctx, len(message.Body)) {
+		s.options.AddPendingRequests(ctx, 1)
+		defer s.options.AddPendingRequests(ctx, -1)
+	}
+	respond(client, header, message, failure)
+}
+
+// isTransferObserved reports whether AddPendingRequests counts a frame whose body has bodyLength bytes.
+func (s *Server) isTransferObserved(ctx context.Context, bodyLength int) bool {
+	const tlsRecordSize = 16 << 10
+	return s.options.AddPendingRequests != nil && bodyLength > tlsRecordSize && rpc.GetPeer(ctx).Role != rpc.RoleServer
 }
 
 // executeInline reports whether it has answered the request.
@@ -238,7 +253,7 @@ func (s *Server) executeInline(ctx context.Context, client *stream, header frame
 	if errors.Is(failure, rpc.ErrWouldBlock) {
 		return false
 	}
-	respond(client, header, message, failure)
+	s.sendObservedResponse(ctx, client, header, message, failure)
 	return true
 }
 
