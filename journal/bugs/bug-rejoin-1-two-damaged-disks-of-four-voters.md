@@ -13,6 +13,6 @@ corrupted, and c rebooted. A recovery needs more than half of the voters to have
 although only two of the five disks are damaged. The fault injector counts those five.
 
 **v0.3.0 has it too.** A second model scripted the sequence: keep Raft's messages from d, reboot it until it rejoins as a learner, reboot c, erase a and e, and heal the network.
-Both versions then have no leader after 60 s, and the same alert.
+Both versions then have no leader after 60 s, and the same alert. On v0.3.0, one of the seeds 1000 to 2999 (1870) also ends in that state.
 
 **Not tried.** A rejoining replica's intact disk could count for that condition until its promotion. That needs an argument that it has forgotten no acknowledgement of the earlier membership.
