@@ -20,3 +20,5 @@ and the leader killed at about 33 s.
 **What remains.** The faults failed no call at a rate that the machine could serve. The full rate needs more than one machine.
 
 **No script.** It did not show on one machine at any rate that the machine could serve.
+
+With proxies, a killed and a paused leader failed no call at the full rate, in [two runs on many machines](../catalog-alone.md). They paused no follower.

@@ -1,0 +1,6 @@
+# announcements-1: a commit of several megabytes takes 1.7 times as long as in v0.3.0 over a slow link
+
+Status: open
+
+Between replicas at 100 Mbit/s it took 36 to 39 s instead of 22 s, and at 50 Mbit/s 64 s instead of 38 s, on a saturated machine. The probable cause is that the log carries an
+[announced commit](../speculative-commits.md) twice. Staging a large commit in slices would remove that.
