@@ -56,3 +56,9 @@ the choices of `test/history` and the timing of real processes are still random.
 With the release's new tests, at a load average of about 200, a run took 720 s and 8,300 CPU seconds. `TestPermanentFault` took 355 s of them on 4 slots, and
 now has 8. The simulation at full size came later, and adds 380 CPU seconds. **A run on 2 cores is untested:** one that was pinned to two cores of the
 busy VM had only finished its builds after 15 minutes, and was stopped. By its CPU time it takes 50 to 75 minutes.
+
+## A test whose upload raced its fault
+
+`TestUnknownOutcomeIsResolved` exited 5 instead of 6 in one of five full runs. It pauses the catalog at the end of a put's input, when the last blocks are not yet uploaded. If they reach
+servers that have lost contact with the leader, R5 makes the client confirm their routes, and so it rightly refuses to commit. With 3 s between the pause and the end of the input, that failure showed in 3 of 3 runs.
+The test now puts a hole, which uploads nothing, and passes 3 of 3 with that delay. Why the upload was that slow in the failed run is not known. A proxy that lacks a route waits for the catalog, which would explain it.

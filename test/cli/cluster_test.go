@@ -106,8 +106,9 @@ func TestSettings(t *testing.T) {
 	require.Regexp(t, "^1 ?MiB$", runJSON[map[string]string](t, cluster, "config", "get")["block_size"])
 }
 
-// TestUnknownOutcomeIsResolved pauses every catalog replica after a put has uploaded its data, so that its commit is
-// sent and never answered. The command that the error names must then agree with what readers see.
+// TestUnknownOutcomeIsResolved pauses every catalog replica at the end of a put's input, so that its commit is sent and
+// never answered. The command that the error names must then agree with what readers see. The content is a hole,
+// because an upload that ends long after the pause needs the catalog's confirmation (R5), and is refused without it.
 func TestUnknownOutcomeIsResolved(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.NewOptions("lease_ttl=10m"))
@@ -117,7 +118,7 @@ func TestUnknownOutcomeIsResolved(t *testing.T) {
 		}
 	}
 	command := cluster.NewCommand(t, "put", "-", "/file", "--timeout", "5s")
-	command.Stdin = io.MultiReader(bytes.NewReader(clustertest.GenerateContent(2<<20)), endOfInputHook(func() {
+	command.Stdin = io.MultiReader(bytes.NewReader(make([]byte, 2<<20)), endOfInputHook(func() {
 		signalCatalogs(syscall.SIGSTOP)
 	}))
 	message := clustertest.RequireExitCode(t, exitOutcomeUnknown, command).Stderr
