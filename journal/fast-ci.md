@@ -62,3 +62,8 @@ busy VM had only finished its builds after 15 minutes, and was stopped. By its C
 `TestUnknownOutcomeIsResolved` exited 5 instead of 6 in one of five full runs. It pauses the catalog at the end of a put's input, when the last blocks are not yet uploaded. If they reach
 servers that have lost contact with the leader, R5 makes the client confirm their routes, and so it rightly refuses to commit. With 3 s between the pause and the end of the input, that failure showed in 3 of 3 runs.
 The test now puts a hole, which uploads nothing, and passes 3 of 3 with that delay. Why the upload was that slow in the failed run is not known. A proxy that lacks a route waits for the catalog, which would explain it.
+
+## A status that was read before a renewal
+
+`TestRollingUpgradeUnderLoad` failed once in six full runs: `upgrade finalize` had just named the old client's release, and `upgrade status` then listed both of that client's leases as unknown. A leader learns a release
+for each lease, from its next renewal. So the named lease had ended, or the leader had changed again; the log does not tell which. The test now waits for that renewal, as the guide tells operators to.

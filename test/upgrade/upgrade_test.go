@@ -34,7 +34,10 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	leader, _ = f.getLeader()
 	f.restartNodes(current, leader)
 	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.3.0")
-	require.Contains(t, f.requireLevel(2).Clients, struct{ Name, Release string }{"old-client", previousName})
+	// The lease that the refusal named may have ended, and the release of another is unknown until its next renewal.
+	f.waitUntil("the status has the old client's release", func() bool {
+		return slices.Contains(f.requireLevel(2).Clients, struct{ Name, Release string }{"old-client", previousName})
+	})
 
 	proxyHost := fmt.Sprintf("127.68.%d.%d", os.Getpid()>>8&0xff, os.Getpid()&0xff)
 	f.runCommands(current, fmt.Sprintf("init proxy p1 --dir . --address %s:7420 --metrics-address %[1]s:0", proxyHost))
