@@ -62,13 +62,16 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 16, "independent clients that share the operations")
 	flags.IntVar(&options.FileCount, "files", 0,
 		"number of files (default: 1000 for studio, 280000 for catalog, commit and lookup, "+
-			"1 for farm and hot-file, otherwise 16)")
-	flags.Var((*sizeFlag)(&options.FileSize), "file-size", "size of each file (default: 2GiB for studio, otherwise 64MiB)")
+			"10000 for large-commit, 1 for farm and hot-file, otherwise 16)")
+	flags.Var((*sizeFlag)(&options.FileSize), "file-size",
+		"size of each file (default: 2GiB for studio, 4KiB for large-commit, otherwise 64MiB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
 	flags.BoolVar(&options.Aged, "aged", false, "studio: patch every block several times first, and replace no file")
 	flags.StringVar(&options.SharedPath, "shared-file", "",
-		"farm: read `PATH`, which the first run creates and leaves for other processes")
+		"farm: read `PATH`, which the first run creates and leaves for other processes; hot-file: likewise a directory")
+	flags.IntVar(&options.ProcessCount, "process-count", 1, "hot-file: number of processes that write to --shared-file")
+	flags.IntVar(&options.ProcessIndex, "process-index", 0, "hot-file: index of this process among them, from 0")
 	flags.BoolVar(&options.KeepFiles, "keep-files", false, "do not remove the workload's directory afterwards")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")

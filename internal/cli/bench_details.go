@@ -35,7 +35,7 @@ func newBenchMergeCommand(app *application) *cobra.Command {
 				}
 			}
 			merger.UpdateMeans()
-			return printBenchTables(app, merger.Details, formatTotals(merger.Timeline), merger.Details)
+			return printBenchTables(app, merger.Details, formatTotals(merger.Details), merger.Details)
 		},
 	}
 	formats := []string{time.RFC3339}
@@ -120,10 +120,11 @@ func formatTimeline(timeline load.Timeline) [][]string {
 	return rows
 }
 
-func formatTotals(timeline load.Timeline) [][]string {
-	rows := [][]string{{"TOTAL", "SUCCEEDED", "FAILED", "P50 MS", "P99 MS"}}
-	for _, kind := range slices.Sorted(maps.Keys(timeline)) {
-		rows = append(rows, append([]string{kind}, formatInterval(timeline.SumAllSeconds(kind))...))
+func formatTotals(details load.Details) [][]string {
+	rows := [][]string{{"TOTAL", "SUCCEEDED", "FAILED", "P50 MS", "P99 MS", "REORDER S"}}
+	for _, kind := range slices.Sorted(maps.Keys(details.Timeline)) {
+		row := append([]string{kind}, formatInterval(details.Timeline.SumAllSeconds(kind))...)
+		rows = append(rows, append(row, fmt.Sprint(details.ReorderSeconds[kind])))
 	}
 	return rows
 }

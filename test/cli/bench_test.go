@@ -53,3 +53,18 @@ func TestBenchMergesTheBreakdownsOfSeveralUsers(t *testing.T) {
 	require.Empty(t, runJSON[load.Details](t, cluster, "bench", "merge", logPaths[0], "--to", "2020-01-01T00:00:00Z"))
 	cluster.MustFail(t, 2, "bench", "merge", reportPaths[0], "--to", "2020-01-01T00:00:00Z")
 }
+
+func TestBenchProcessesShareHotFilesAndCommitManyFiles(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, clustertest.NewOptions())
+	runBench := func(arguments ...string) {
+		arguments = append([]string{"bench", "--concurrency=4", "--duration=1s"}, arguments...)
+		report := runJSON[load.Report](t, cluster, arguments...)
+		require.Empty(t, report.ErrorSamples)
+		require.Positive(t, report.PublishesPerSecond)
+	}
+	runBench("hot-file", "--shared-file=/hot", "--files=3", "--process-count=2", "--process-index=0")
+	runBench("hot-file", "--shared-file=/hot", "--files=3", "--process-count=2", "--process-index=1", "--strict")
+	runBench("large-commit", "--files=300")
+	require.Contains(t, cluster.MustFail(t, 2, "bench", "hot-file", "--process-index=1"), "below process-count=1")
+}

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // Options configure a run.
@@ -32,8 +33,10 @@ type Options struct {
 	Strict bool
 	// Aged makes studio start from files whose every block has been patched several times, and never replace them.
 	Aged bool
-	// SharedPath makes farm read this file, which is created if it is absent and never removed.
+	// SharedPath is the file of farm, or the directory of hot-file's files. They are created if absent, and never removed.
 	SharedPath string
+	// ProcessIndex selects the blocks of hot-file's shared files that this one of ProcessCount processes writes.
+	ProcessIndex, ProcessCount int
 	// ParentDirectory contains the workload's directory. The default is the root.
 	ParentDirectory string
 	// KeepFiles leaves the workload's directory in the cluster.
@@ -67,6 +70,8 @@ var definitions = map[string]definition{
 	"render":   {prepareRender, 16, 64 << 20},
 	"farm":     {prepareFarm, 1, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
+
+	"large-commit": {prepareLargeCommit, limits.MaxOperationsPerCommit, 4 << 10},
 }
 
 // ListWorkloads returns the names of the workloads.
@@ -80,6 +85,7 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	}
 	options.FileCount = cmp.Or(options.FileCount, workload.fileCount)
 	options.FileSize = cmp.Or(options.FileSize, workload.fileSize)
+	options.ProcessCount = cmp.Or(options.ProcessCount, 1)
 	if options.Duration <= 0 || options.Rate < 0 || min(options.Concurrency, options.ClientCount, options.FileCount) <= 0 {
 		return report, errcode.InvalidArgument.Errorf(
 			"duration=%s, concurrency=%d, clients=%d and files=%d must be positive, "+
@@ -88,6 +94,10 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	}
 	if options.RatePath != "" && options.Rate == 0 {
 		return report, errcode.InvalidArgument.Errorf("rate-file=%q needs a positive rate as its maximum", options.RatePath)
+	}
+	if options.ProcessIndex < 0 || options.ProcessIndex >= options.ProcessCount {
+		return report, errcode.InvalidArgument.Errorf("process-index=%d must be at least 0 and below process-count=%d",
+			options.ProcessIndex, options.ProcessCount)
 	}
 	current := &run{Options: options, directory: path.Join("/", options.ParentDirectory, "bench-"+rand.Text()[:10])}
 	defer current.closeClients()
@@ -107,8 +117,8 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	}
 	options.OnLoadStarted()
 	report = load.Run(ctx, operations, options.Options)
-	for _, written := range current.listWritten() {
-		if err := verifyFile(ctx, current.clients[0], written); err != nil {
+	for _, check := range current.finalChecks {
+		if err := check(ctx, current.clients[0]); err != nil {
 			report.AddFailure(err)
 		}
 	}

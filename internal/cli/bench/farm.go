@@ -21,7 +21,7 @@ func prepareFarm(ctx context.Context, r *run) (load.Workload, error) {
 		r.mutex.Lock()
 		r.clients = append(r.clients, client)
 		r.mutex.Unlock()
-		return r.FileSize, verifyFile(ctx, client, files[worker.Index%len(files)])
+		return r.FileSize, files[worker.Index%len(files)].verifyContent(ctx, client)
 	}}, err
 }
 

@@ -41,13 +41,13 @@ func applyWrites(output *cowstore.File, writes []synthetic.Write) error {
 	return nil
 }
 
-func verifyFile(ctx context.Context, client *cowstore.Client, expected file) error {
-	reader, err := client.Open(ctx, expected.path)
+func (f file) verifyContent(ctx context.Context, client *cowstore.Client) error {
+	reader, err := client.Open(ctx, f.path)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	return describeRead(reader, expected.content.VerifyStream(reader))
+	return describeRead(reader, f.content.VerifyStream(reader))
 }
 
 // verifyBlock reads the block that starts at offset. It has no buffer of its own, which every queued read would hold.

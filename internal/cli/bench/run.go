@@ -32,8 +32,8 @@ type run struct {
 	pathCount atomic.Int64
 
 	mutex sync.Mutex
-	// written maps a sample index to a function that describes the file once the timed part is over.
-	written map[int]func() file
+	// finalChecks maps a sample index to a check that runs once the timed part is over.
+	finalChecks map[int]func(context.Context, *cowstore.Client) error
 }
 
 func (r *run) dialClients(ctx context.Context) error {
@@ -100,23 +100,16 @@ func (r *run) pickBlockOffset(worker *load.Worker, size int64) int64 {
 
 // sampleWritten makes written a candidate for being read back.
 func (r *run) sampleWritten(worker *load.Worker, written file) {
-	r.verifyLater(worker.Random.IntN(sampleSize), func() file { return written })
+	r.verifyLater(worker.Random.IntN(sampleSize), written.verifyContent)
 }
 
-func (r *run) verifyLater(sampleIndex int, describe func() file) {
+func (r *run) verifyLater(sampleIndex int, check func(context.Context, *cowstore.Client) error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.written == nil {
-		r.written = map[int]func() file{}
+	if r.finalChecks == nil {
+		r.finalChecks = map[int]func(context.Context, *cowstore.Client) error{}
 	}
-	r.written[sampleIndex] = describe
-}
-
-func (r *run) listWritten() (files []file) {
-	for _, describe := range r.written {
-		files = append(files, describe())
-	}
-	return files
+	r.finalChecks[sampleIndex] = check
 }
 
 func (r *run) createFiles(ctx context.Context, count int) ([]file, error) {

@@ -34,7 +34,9 @@ func prepareSave(ctx context.Context, r *run) (load.Workload, error) {
 		})
 		if err == nil {
 			files[index] = saved
-			r.verifyLater(index%sampleSize, func() file { return saved })
+			r.verifyLater(index%sampleSize, func(ctx context.Context, client *cowstore.Client) error {
+				return saved.verifyContent(ctx, client)
+			})
 		}
 		return saved.content.Size(), err
 	}}, err

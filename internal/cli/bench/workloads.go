@@ -72,37 +72,6 @@ func countBytes(writes []synthetic.Write) (byteCount int64) {
 	return byteCount
 }
 
-// prepareHotFile gives each worker its own block of one of the files. No update may be lost, so each file is read
-// back afterwards.
-func prepareHotFile(ctx context.Context, r *run) (load.Workload, error) {
-	r.FileSize = max(r.FileSize, int64((r.CountWorkers()-1)/r.FileCount+1)*r.blockSize)
-	files, err := r.createFiles(ctx, r.FileCount)
-	lastWrites := make([]synthetic.Content, len(files))
-	for index, hot := range files {
-		lastWrites[index] = make(synthetic.Content, r.CountWorkers()/len(files)+1)
-		r.verifyLater(index, func() file { return file{hot.path, slices.Concat(hot.content, lastWrites[index])} })
-	}
-	mode := cowstore.Merge()
-	if r.Strict {
-		mode = cowstore.Rebase()
-	}
-	return load.Workload{Publish: func(ctx context.Context, worker *load.Worker) (int64, error) {
-		fileIndex, blockIndex := worker.Index%len(files), worker.Index/len(files)
-		write := newWrite(int64(blockIndex)*r.blockSize, r.blockSize)
-		_, err := r.getClient(worker).Update(ctx, func(transaction *cowstore.Transaction) error {
-			output, err := transaction.Edit(ctx, files[fileIndex].path, mode)
-			if err != nil {
-				return err
-			}
-			return write.ApplyTo(output)
-		})
-		if err == nil {
-			lastWrites[fileIndex][blockIndex] = write
-		}
-		return write.Length, err
-	}}, err
-}
-
 func prepareClone(ctx context.Context, r *run) (load.Workload, error) {
 	files, err := r.createFiles(ctx, r.FileCount)
 	return load.Workload{Publish: func(ctx context.Context, worker *load.Worker) (int64, error) {
@@ -117,13 +86,38 @@ func prepareClone(ctx context.Context, r *run) (load.Workload, error) {
 	}}, err
 }
 
+// prepareLargeCommit counts FileCount clones in one transaction as one publish.
+func prepareLargeCommit(ctx context.Context, r *run) (load.Workload, error) {
+	sources, err := r.createFiles(ctx, 1)
+	return load.Workload{Publish: func(ctx context.Context, worker *load.Worker) (int64, error) {
+		directory := r.newPath()
+		formatPath := func(index int) string { return fmt.Sprintf("%s/frame-%d", directory, index) }
+		result, err := r.getClient(worker).Update(ctx, func(transaction *cowstore.Transaction) (err error) {
+			for index := 0; index < r.FileCount && err == nil; index++ {
+				err = transaction.Copy(sources[0].path, formatPath(index))
+			}
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		r.sampleWritten(worker, file{formatPath(worker.Random.IntN(r.FileCount)), sources[0].content})
+		for index := range r.FileCount {
+			if index >= len(result.Files) || result.Files[index].Path != formatPath(index) {
+				return 0, fmt.Errorf("%w: the commit's result lacks %s", synthetic.ErrMismatch, formatPath(index))
+			}
+		}
+		return 0, nil
+	}}, err
+}
+
 // preparePut makes each worker replace its own file, so that garbage collection bounds the space of a long run.
 func preparePut(_ context.Context, r *run) (load.Workload, error) {
 	return load.Workload{Publish: func(ctx context.Context, worker *load.Worker) (int64, error) {
 		created := file{fmt.Sprintf("%s/worker-%d", r.directory, worker.Index), synthetic.Content{newWrite(0, r.FileSize)}}
 		err := putFile(ctx, r.getClient(worker), created, cowstore.Force())
 		if err == nil && worker.Index < sampleSize {
-			r.verifyLater(worker.Index, func() file { return created })
+			r.verifyLater(worker.Index, created.verifyContent)
 		}
 		return r.FileSize, err
 	}}, nil
@@ -132,6 +126,6 @@ func preparePut(_ context.Context, r *run) (load.Workload, error) {
 func prepareGet(ctx context.Context, r *run) (load.Workload, error) {
 	files, err := r.createFiles(ctx, r.FileCount)
 	return load.Workload{Read: func(ctx context.Context, worker *load.Worker) (int64, error) {
-		return r.FileSize, verifyFile(ctx, r.getClient(worker), files[worker.PickPopular(len(files))])
+		return r.FileSize, files[worker.PickPopular(len(files))].verifyContent(ctx, r.getClient(worker))
 	}}, err
 }

@@ -78,7 +78,10 @@ func TestBreakdownDividesTheLatencyAmongKindsOfCall(t *testing.T) {
 		require.Equal(t, map[string]Means{"read": expected}, report.Means)
 		start := time.Now().Unix() - 1
 		require.Equal(t, Timeline{"read": {
-			start:     {Latencies: Histogram{42_000: 198, 1_200_000: 2}, FailedCount: 1, CompletedCount: 198},
+			start: {
+				Latencies: Histogram{42_000: 198, 1_200_000: 2}, FailedCount: 1, CompletedCount: 198,
+				FirstEndSecond: start, LastEndSecond: start + 1,
+			},
 			start + 1: {Latencies: Histogram{}, CompletedCount: 2},
 		}}, report.Timeline)
 

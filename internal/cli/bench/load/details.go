@@ -3,9 +3,10 @@ package load
 // Details are the optional parts of a Report. Unlike its percentiles, those of many processes can be merged.
 type Details struct {
 	Timeline Timeline `json:"timeline,omitempty"`
-	// Means is derived from Breakdown by UpdateMeans.
-	Means     map[string]Means `json:"breakdown,omitempty"`
-	Breakdown Breakdown        `json:"breakdown_totals,omitempty"`
+	// UpdateMeans derives ReorderSeconds from Timeline, and Means from Breakdown.
+	ReorderSeconds map[string]int64 `json:"reorder_s,omitempty"`
+	Means          map[string]Means `json:"breakdown,omitempty"`
+	Breakdown      Breakdown        `json:"breakdown_totals,omitempty"`
 }
 
 // NewDetails returns Details that collect the selected parts.
@@ -30,4 +31,6 @@ func (d *Details) AddOperation(operation LoggedOperation) {
 }
 
 // UpdateMeans follows the last addition.
-func (d *Details) UpdateMeans() { d.Means = d.Breakdown.ComputeMeans() }
+func (d *Details) UpdateMeans() {
+	d.Means, d.ReorderSeconds = d.Breakdown.ComputeMeans(), d.Timeline.ComputeReorderSeconds()
+}

@@ -1,5 +1,7 @@
 package load
 
+import "cmp"
+
 // Timeline maps a kind of operation and a Unix time to that second's operations.
 type Timeline map[string]map[int64]*Interval
 
@@ -11,6 +13,9 @@ type Interval struct {
 	FailedCount int64     `json:"failed_count"`
 	// CompletedCount counts the successes that ended in the interval, whenever they were scheduled.
 	CompletedCount int64 `json:"completed_count"`
+	// FirstEndSecond and LastEndSecond are the Unix times between which the operations of Latencies ended, or 0.
+	FirstEndSecond int64 `json:"first_end,omitempty"`
+	LastEndSecond  int64 `json:"last_end,omitempty"`
 }
 
 func (t Timeline) getSecond(kind string, second int64) *Interval {
@@ -31,6 +36,7 @@ func (t Timeline) AddOperation(operation LoggedOperation) {
 		return
 	}
 	scheduled.Latencies[roundUpToTwoDigits(operation.Latency.Microseconds())]++
+	scheduled.addEndSecond(operation.End.Unix())
 	t.getSecond(operation.Kind, operation.End.Unix()).CompletedCount++
 }
 
@@ -66,5 +72,30 @@ func (i *Interval) addInterval(other *Interval) {
 		i.Latencies.AddHistogram(other.Latencies)
 		i.FailedCount += other.FailedCount
 		i.CompletedCount += other.CompletedCount
+		i.addEndSecond(other.FirstEndSecond)
+		i.addEndSecond(other.LastEndSecond)
 	}
+}
+
+func (i *Interval) addEndSecond(second int64) {
+	if second != 0 {
+		i.FirstEndSecond, i.LastEndSecond = min(cmp.Or(i.FirstEndSecond, second), second), max(i.LastEndSecond, second)
+	}
+}
+
+// ComputeReorderSeconds returns, for each kind, the largest time by which a success was scheduled after another one and
+// ended before it: the smaller of the two differences, in whole seconds. Service in order of arrival gives 0 or 1.
+func (t Timeline) ComputeReorderSeconds() map[string]int64 {
+	reorderSeconds := map[string]int64{}
+	for kind, seconds := range t {
+		for earlierSecond, earlier := range seconds {
+			for laterSecond, later := range seconds {
+				if later.FirstEndSecond != 0 {
+					reorderSeconds[kind] = max(reorderSeconds[kind],
+						min(laterSecond-earlierSecond, earlier.LastEndSecond-later.FirstEndSecond))
+				}
+			}
+		}
+	}
+	return reorderSeconds
 }
