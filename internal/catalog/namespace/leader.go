@@ -16,9 +16,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	// Tasks have their own goroutine, so that a long purge delays no epoch.
 	group := sched.NewGroup(scheduler, 0)
 	group.Go(func() error {
-		for scheduler.Wait(ctx, epochAdvanced, sched.NoTimeout) {
-			s.logFailure(ctx, "run catalog tasks", s.runDueTasks(ctx))
-		}
+		s.runTasksOfEachEpoch(ctx, epochAdvanced)
 		return nil
 	})
 	group.Go(func() error {
@@ -92,32 +90,6 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 	}
 	_, err = advanceEpochCommand.Propose(ctx, s.options.Database, command)
 	return err
-}
-
-// runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each
-// taskBatchRowCount commits of the previous round: purging outpaces any number of writers, and under light load a
-// commit waits for at most one batch.
-func (s *Service) runDueTasks(ctx context.Context) error {
-	for batchCount := uint64(1); ctx.Err() == nil; {
-		var isDue bool
-		if err := s.readLocal(func(reader state.Reader) { isDue = hasDueTasks(reader) }); !isDue {
-			return err
-		}
-		previousCommitCount := s.counters.commits.Load()
-		group := sched.NewGroup(s.options.Scheduler, 0)
-		for range batchCount {
-			group.Go(func() error {
-				response, err := runTasksCommand.Propose(ctx, s.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
-				s.counters.taskRows.Add(response.GetRowCount())
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return err
-		}
-		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/taskBatchRowCount
-	}
-	return nil
 }
 
 // readLocal reads this replica's state, which may be stale.
