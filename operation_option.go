@@ -72,7 +72,6 @@ func Merge() OperationOption { return OperationOption{name: "Merge", kind: kindM
 // MergeAppends is Merge for a file to which other writers append. An edit that keeps the size also commits if the file
 // has grown. An edit that only appends is committed after the concurrent appends, as with O_APPEND:
 // CommitResult.AppendShift says how far it moved. Any other edit, and any with Truncate, has the condition of Merge.
-// At feature level 1, so has an append of over 1 MiB.
 func MergeAppends() OperationOption {
 	return OperationOption{"MergeAppends", kindMerge, func(o *operationOptions) { o.allowsGrowth = true }}
 }

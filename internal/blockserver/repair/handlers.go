@@ -50,7 +50,7 @@ func (s *Service) handleListPartition(
 	response.OmitsCoveredRows = omitsCoveredRows
 	response.HasMore = page.HasMore
 	if request.After == nil {
-		response.SweepState = page.Replica.SweepState.Encode(localStore.GetLevel())
+		response.SweepState = page.Replica.SweepState.Encode()
 		response.IsUnaudited = page.Replica.IsUnaudited
 	}
 	for _, row := range page.Rows {

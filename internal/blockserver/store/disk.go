@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
@@ -22,6 +23,7 @@ type disk struct {
 	options       Options
 	identity      identity
 	raisedLevel   atomic.Uint32
+	levelLock     *sched.Semaphore
 	bootID        uint64
 	limits        limits
 	directoryLock io.Closer
@@ -46,10 +48,11 @@ type disk struct {
 
 func newDisk(options Options) *disk {
 	return &disk{
-		options: options,
-		bootID:  drawNonZero(options.Random),
-		files:   segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
-		queue:   diskqueue.New(options.Scheduler),
+		options:   options,
+		bootID:    drawNonZero(options.Random),
+		files:     segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
+		levelLock: sched.NewSemaphore(options.Scheduler, 1),
+		queue:     diskqueue.New(options.Scheduler),
 	}
 }
 

@@ -193,7 +193,7 @@ func (e *edit) deleteReplica(r *replica) {
 }
 
 func (e *edit) setSweepState(r *replica, state frontier.SweepState) {
-	encoded := state.Encode(e.tables.disk.GetLevel())
+	encoded := state.Encode()
 	digest := block.ComputeDigest(encoded)
 	shared := e.tables.sweepStates[digest]
 	if shared == nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
@@ -213,11 +214,11 @@ func (f *fixture) listFiles(subdirectory string) (paths []string) {
 
 // corruptBlock inverts the byte at offset from the start of the content in every record of b.
 func (f *fixture) corruptBlock(b store.Block, offset int) {
-	recordCount := 0
+	recordCount, firstChunk := 0, b.Data[:min(len(b.Data), record.ChunkSize)]
 	for _, path := range f.listFiles("segments") {
 		content, err := storetest.ReadFile(f.options.FS, path)
 		require.NoError(f.t, err)
-		for start := bytes.LastIndex(content, b.Data); start >= 0; start = bytes.LastIndex(content[:start], b.Data) {
+		for start := bytes.LastIndex(content, firstChunk); start >= 0; start = bytes.LastIndex(content[:start], firstChunk) {
 			require.NoError(f.t,
 				storetest.OverwriteFile(f.options.FS, path, int64(start+offset), []byte{^content[start+offset]}))
 			recordCount++

@@ -116,7 +116,7 @@ func (d *disk) createIdentity() error {
 	}
 	d.isNew = true
 	d.identity = identity{
-		level:     feature.Level1,
+		level:     feature.MinLevel,
 		clusterID: options.ClusterID,
 		store:     block.StoreID(drawNonZero(options.Random)),
 		salt:      options.Random.Uint64(),

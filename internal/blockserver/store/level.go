@@ -1,6 +1,8 @@
 package store
 
 import (
+	"context"
+
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
@@ -11,8 +13,15 @@ func (d *disk) GetLevel() feature.Level {
 }
 
 // RaiseLevel records level, unless the store has reached it. A release that does not support level then refuses to open
-// the store. Calls must not be concurrent.
+// the store.
 func (d *disk) RaiseLevel(level feature.Level) error {
+	if level <= d.GetLevel() {
+		return nil
+	}
+	if err := d.levelLock.Acquire(context.Background()); err != nil {
+		return err
+	}
+	defer d.levelLock.Release()
 	if level <= d.GetLevel() {
 		return nil
 	}

@@ -132,8 +132,9 @@ func (l *writeLog) encodeRecords(active *segmentState, records []pendingRecord, 
 	end = start
 	for position := range records {
 		pending := &records[position]
-		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: active.Length}
-		header.IsChunked = pending.trailers != nil && l.disk.GetLevel() >= feature.Level2
+		header := record.Header{
+			Family: pending.Family, Pointer: pending.Pointer, DurableLength: active.Length, IsChunked: pending.trailers != nil,
+		}
 		if contentEnd := end + header.Size(); position == len(records)-1 {
 			header.Padding = uint16(segment.RoundUp(contentEnd) - contentEnd)
 		}
@@ -156,6 +157,11 @@ func (l *writeLog) prepareSegment(head *logHead) error {
 		if err := l.sealSegment(head); err != nil {
 			return err
 		}
+	}
+	// The format version must cover the segment's records. Open leaves it unchanged, because the catalog may still need
+	// `upgrade migrate`.
+	if err := l.disk.RaiseLevel(feature.MinLevel); err != nil {
+		return l.disk.classifyWriteError(err)
 	}
 	// Only the leader changes LastSegment and an active segment's Length, so it may read them without l.tables.mutex.
 	id := l.tables.header.LastSegment + 1

@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
@@ -99,4 +100,9 @@ func TestOpenFormatVersion1(t *testing.T) {
 		Rows:   map[block.Key]bool{newKey(1, 1, 3, 0): true, newKey(1, 1, 3, 6): false, newKey(1, 1, 6, 0): true},
 	}, f.readModel())
 	f.requireNoLeak()
+
+	require.Equal(t, feature.Level1, f.GetLevel())
+	f.createReplica(2)
+	f.putBlocks([]store.Block{newBlock(newKey(2, 1, 9, 0), 100_000)}, 1)
+	require.Equal(t, feature.MinLevel, f.GetLevel())
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // readSpans returns the bytes of spans, and the size of the buffer that the store needed.
@@ -34,11 +33,14 @@ func (f *fixture) readSpans(b store.Block, spans ...block.Span) (content []byte,
 func TestSpansOfBothRecordFormatsSurviveRecovery(t *testing.T) {
 	f := newDiskFixture(t, 1<<30)
 	var blocks []store.Block
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		require.NoError(t, f.RaiseLevel(level))
+	for _, isPlain := range []bool{true, false} {
 		for _, length := range []int{10, record.ChunkSize, record.ChunkSize + 1, 3 * record.ChunkSize, 300_000} {
 			blocks = append(blocks, newBlock(newKey(1, 1, 1, uint32(len(blocks))), length))
-			f.putBlocks(blocks[len(blocks)-1:], 1)
+			if isPlain {
+				require.NoError(t, f.PutPlain(generation, blocks[len(blocks)-1]))
+			} else {
+				f.putBlocks(blocks[len(blocks)-1:], 1)
+			}
 		}
 	}
 	check := func(t *rapid.T) {
@@ -65,8 +67,7 @@ func TestSpansOfBothRecordFormatsSurviveRecovery(t *testing.T) {
 func TestRangedReadVerifiesOnlyItsChunks(t *testing.T) {
 	f, blocks := newDiskFixture(t, 1<<30), newBlocks(1, 2, 4*record.ChunkSize)
 	plain, chunked := blocks[0], blocks[1]
-	f.putBlocks(blocks[:1], 1)
-	require.NoError(t, f.RaiseLevel(feature.Level2))
+	require.NoError(t, f.PutPlain(generation, plain))
 	f.putBlocks(blocks[1:], 1)
 	for _, b := range blocks {
 		b.Data = b.Data[record.ChunkSize:][:100]

@@ -220,7 +220,7 @@ func (w *replicaSweep) apply(e *edit) {
 	r := w.replica
 	r.recentFamilies, r.recentSinceCycle = w.nextRecentFamilies, w.nextSinceCycle
 	previous := r.state.DiscardBeforeEra(block.GetCycleEra(w.plan.Cycle))
-	next := previous.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped).LimitSize(w.disk.GetLevel())
+	next := previous.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped).LimitSize()
 	for _, dead := range w.deadRows {
 		w.disk.assertSweepable(dead.key, &w.plan, next)
 		e.replaceRow(dead.key, dead.row, index.Row{})

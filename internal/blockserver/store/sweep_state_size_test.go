@@ -7,29 +7,25 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
 func TestSweepStateIsBoundedWhileEachCycleSkipsAnotherFamily(t *testing.T) {
 	const leaseCount, cycleCount = 10_000, 50
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		f := newFixture(t)
-		require.NoError(t, f.RaiseLevel(level))
-		var plan store.SweepPlan
-		for plan.Cycle = 1; plan.Cycle <= cycleCount; plan.Cycle++ {
-			var ranges []frontier.Range
-			for lease := block.LeaseID(1); lease <= leaseCount; lease++ {
-				first, _ := lease.Transactions()
-				ranges = append(ranges, frontier.Range{First: first, End: first + block.TransactionID(plan.Cycle)})
-			}
-			plan.Closed, plan.Skipped = frontier.NewSet(ranges...), append(plan.Skipped, block.FamilyID(plan.Cycle))
-			f.sweepPartition(plan, nil)
+	f := newFixture(t)
+	var plan store.SweepPlan
+	for plan.Cycle = 1; plan.Cycle <= cycleCount; plan.Cycle++ {
+		var ranges []frontier.Range
+		for lease := block.LeaseID(1); lease <= leaseCount; lease++ {
+			first, _ := lease.Transactions()
+			ranges = append(ranges, frontier.Range{First: first, End: first + block.TransactionID(plan.Cycle)})
 		}
-		state := f.ListReplicas()[0].SweepState
-		require.Less(t, len(state.Encode(level)), 25*len(plan.Closed.Encode()))
-		require.Len(t, state.Skipped, cycleCount)
-		transaction, _ := block.LeaseID(1).Transactions()
-		require.True(t, state.Covers(block.Key{Family: 2, ID: block.ID{Transaction: transaction}}))
+		plan.Closed, plan.Skipped = frontier.NewSet(ranges...), append(plan.Skipped, block.FamilyID(plan.Cycle))
+		f.sweepPartition(plan, nil)
 	}
+	state := f.ListReplicas()[0].SweepState
+	require.Less(t, len(state.Encode()), 25*len(plan.Closed.Encode()))
+	require.Len(t, state.Skipped, cycleCount)
+	transaction, _ := block.LeaseID(1).Transactions()
+	require.True(t, state.Covers(block.Key{Family: 2, ID: block.ID{Transaction: transaction}}))
 }

@@ -171,7 +171,7 @@ func releaseCycles(tx *state.Tx, control *gcpb.Control, _ *protocol.Empty) error
 			return err
 		}
 		sweepState := GetReleasedSweepState(tx).Advance(number, closed, listSkippedFamilies(tx, number))
-		sweepStateTable.Put(tx, singletonKey, &gcpb.Encoded{Content: sweepState.Encode(state.GetLevel(tx))})
+		sweepStateTable.Put(tx, singletonKey, &gcpb.Encoded{Content: sweepState.Encode()})
 		control.ReleasedCycle = number
 		control.ReleaseEpoch = namespace.GetEpoch(tx)
 		control.CompletedCycles++

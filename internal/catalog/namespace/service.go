@@ -148,8 +148,6 @@ func (s *Service) RenewLease(
 		return nil, err
 	}
 	s.allocations.addReport(block.LeaseID(request.Lease), allocation)
-	// At feature level 1, the logged request lacks the refused pins.
-	response.RejectedPins = append(response.RejectedPins, subtractSorted(command.RefusedPins, response.RejectedPins)...)
 	s.completeGrant(ctx, response.Grant)
 	return response, s.recordAbandonedTransactions(request)
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -109,7 +108,7 @@ func (s *Service) screenCommit(
 
 // simulateCommit executes command on this replica's state, and discards its writes. result may be nil.
 func (s *Service) simulateCommit(command *catalogpb.Commit) (result *protocol.CommitResult, err error) {
-	err = s.options.Database.SimulateCommand(feature.Level2, func(tx *state.Tx) error {
+	err = s.options.Database.SimulateCommand(s.options.Database.GetLocalLevel(), func(tx *state.Tx) error {
 		if GetEpoch(tx) == 0 {
 			return nil // The replica has an empty disk, and so no root directory.
 		}

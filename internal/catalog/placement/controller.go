@@ -185,8 +185,8 @@ func (s *Service) encodeCreations(reader state.Reader, partitionCount int, creat
 	if len(creations) == 0 {
 		return nil
 	}
-	sweepState := s.options.GetReleasedSweepState(reader).LimitSize(state.GetLevel(reader))
-	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode(state.GetLevel(reader))}
+	sweepState := s.options.GetReleasedSweepState(reader).LimitSize()
+	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode()}
 	var proposals []proposal
 	for batch := range slices.Chunk(creations, maxBatchSize) {
 		command := &placementpb.CreatePartitions{

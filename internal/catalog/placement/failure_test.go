@@ -109,7 +109,7 @@ func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
 	h.runFor(5*time.Second, h.requests[1:])
 	original, request := h.requests[0].Registration.Stores[0], h.requests[1]
 	usage := &protocol.StoreUsage{Store: original.Id, BootHistory: []uint64{original.BootId + 1}}
-	request.AcceptsRefusedStores, request.Usage = true, append(request.Usage, usage)
+	request.Usage = append(request.Usage, usage)
 	request.Registration.Stores = append(request.Registration.Stores, &protocol.ServerRegistration_Store{Id: original.Id})
 	response, err := h.handleHeartbeat(t.Context(), request)
 	require.NoError(t, err)
@@ -119,7 +119,12 @@ func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
 	h.runFor(time.Second, h.requests[1:])
 	require.Len(t, h.getServerInfo(1).Registration.Stores, 2)
 
-	// A server of v0.1.0 cannot take one store offline.
+	response, err = h.handleHeartbeat(t.Context(), h.requests[0])
+	require.NoError(t, err)
+	require.Equal(t, []uint64{original.Id}, slices.Collect(maps.Keys(response.RefusedStores)))
+
+	registration := h.requests[0].Registration
+	registration.Stores = append(registration.Stores, registration.Stores[0])
 	_, err = h.handleHeartbeat(t.Context(), h.requests[0])
 	require.ErrorIs(t, err, errcode.Conflict)
 	alerts := fmt.Sprint(h.getStatus().Alerts)
@@ -130,7 +135,6 @@ func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
 func TestStoreIsTakenOfflineOnlyIfItsOwnerKeepsRunning(t *testing.T) {
 	h := newHarness(t, 5, 1)
 	request := h.requests[1]
-	request.AcceptsRefusedStores = true
 	request.Registration.Stores = append(request.Registration.Stores, h.requests[0].Registration.Stores[0])
 	_, err := h.handleHeartbeat(t.Context(), request)
 	require.ErrorIs(t, err, errcode.Conflict)

@@ -56,7 +56,7 @@ func (s *Service) validateRegistration(
 		if reason == "" {
 			continue
 		}
-		if !isFinal || !request.AcceptsRefusedStores {
+		if !isFinal {
 			return nil, errcode.Conflict.Errorf("%s", reason)
 		}
 		response = cmp.Or(response, &protocol.ServerHeartbeatResponse{RefusedStores: map[uint64]string{}})

@@ -1,13 +1,15 @@
 package frontier
 
 import (
+	"encoding/binary"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 func TestSetMatchesModel(t *testing.T) {
@@ -32,14 +34,26 @@ func TestSetMatchesModel(t *testing.T) {
 	}
 }
 
+// encodeAtLevel1 returns the encoding that v0.1.0 stored.
+func encodeAtLevel1(state SweepState) []byte {
+	output := state.Closed.appendEncoding(binary.AppendUvarint(nil, state.Cycle))
+	output = binary.AppendUvarint(output, uint64(len(state.Skipped)))
+	for _, family := range slices.Sorted(maps.Keys(state.Skipped)) {
+		output = state.Skipped[family].appendEncoding(binary.AppendUvarint(output, uint64(family)))
+	}
+	return output
+}
+
 func TestSkippedFamilyKeepsEarlierFrontier(t *testing.T) {
 	newKey := func(family block.FamilyID, transaction block.TransactionID) block.Key {
 		return block.Key{Family: family, ID: block.ID{Transaction: transaction}}
 	}
 	state := SweepState{}.Advance(1, NewSet(Range{1, 10}), nil)
 	state = state.Advance(2, NewSet(Range{1, 20}), []block.FamilyID{7})
-	state, err := DecodeSweepState(state.Advance(3, NewSet(Range{1, 30}), []block.FamilyID{7}).Encode(feature.Level1))
+	expected := state.Advance(3, NewSet(Range{1, 30}), []block.FamilyID{7})
+	state, err := DecodeSweepState(encodeAtLevel1(expected))
 	require.NoError(t, err)
+	require.Equal(t, expected.Encode(), state.Encode())
 	require.True(t, state.Covers(newKey(7, 9)))
 	require.False(t, state.Covers(newKey(7, 10)))
 	require.True(t, state.Covers(newKey(8, 29)))
@@ -60,7 +74,7 @@ func TestSweepStateGrowsWithTheSumOfLeasesAndSkippedFamilies(t *testing.T) {
 		}
 		state = state.Advance(uint64(cycle+1), NewSet(ranges...), skipped)
 	}
-	encoded := state.Encode(feature.Level2)
+	encoded := state.Encode()
 	t.Logf("encoded_size=%d frontier_size=%d", len(encoded), len(state.Closed.Encode()))
 	require.Less(t, len(encoded), cycleCount*len(state.Closed.Encode())+2*len(skipped))
 	decoded, err := DecodeSweepState(encoded)
@@ -73,15 +87,14 @@ func TestSweepStateGrowsWithTheSumOfLeasesAndSkippedFamilies(t *testing.T) {
 }
 
 func FuzzDecodeSweepState(f *testing.F) {
-	levels := []feature.Level{feature.Level1, feature.Level2}
 	seed := SweepState{}.Advance(1, NewSet(Range{1, 4}, Range{9, 1 << 40}), []block.FamilyID{3})
-	for _, level := range levels {
-		f.Add(seed.Advance(2, NewSet(Range{1, 1 << 40}), []block.FamilyID{2, 3, 5}).Encode(level))
-	}
+	seed = seed.Advance(2, NewSet(Range{1, 1 << 40}), []block.FamilyID{2, 3, 5})
+	f.Add(seed.Encode())
+	f.Add(encodeAtLevel1(seed))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if state, err := DecodeSweepState(input); err == nil {
-			for _, level := range levels {
-				again, err := DecodeSweepState(state.Encode(level))
+			for _, encoded := range [][]byte{state.Encode(), encodeAtLevel1(state)} {
+				again, err := DecodeSweepState(encoded)
 				require.NoError(t, err)
 				require.Equal(t, state, again)
 			}

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // SweepState is a partition replica's range tombstone for every block that was ever freed (R11). The zero value is
@@ -54,15 +53,15 @@ func (s SweepState) Advance(cycle uint64, closed Set, skipped []block.FamilyID) 
 // maxSkippedRangeCount keeps the frontiers of the skipped families within a quarter of the limit on messages.
 const maxSkippedRangeCount = 200_000
 
-// LimitSize returns s with an empty frontier for each skipped family beyond maxSkippedRangeCount ranges in the encoding
-// of level. Repair may then copy that family's garbage from a stale peer, until a cycle covers the family again.
-func (s SweepState) LimitSize(level feature.Level) SweepState {
+// LimitSize returns s with an empty frontier for each skipped family beyond maxSkippedRangeCount encoded ranges.
+// Repair may then copy that family's garbage from a stale peer, until a cycle covers the family again.
+func (s SweepState) LimitSize() SweepState {
 	limited := SweepState{Cycle: s.Cycle, Closed: s.Closed}
 	var frontiers setTable
 	rangeCount := 0
 	for _, family := range slices.Sorted(maps.Keys(s.Skipped)) {
 		earlier, knownCount := s.Skipped[family], len(frontiers)
-		isShared := frontiers.internSet(earlier) < knownCount && level >= feature.Level2
+		isShared := frontiers.internSet(earlier) < knownCount
 		switch {
 		case isShared:
 		case rangeCount+len(earlier.ranges) <= maxSkippedRangeCount:
@@ -82,19 +81,11 @@ func (s *SweepState) addSkipped(family block.FamilyID, earlier Set) {
 	s.Skipped[family] = earlier
 }
 
-// Encode returns the encoding of level, which docs/internals/formats/gc.md describes. Equal states have equal
-// encodings.
-func (s SweepState) Encode(level feature.Level) []byte {
+// Encode returns the encoding that docs/internals/formats/gc.md describes. Equal states have equal encodings.
+func (s SweepState) Encode() []byte {
 	output := s.Closed.appendEncoding(binary.AppendUvarint(nil, s.Cycle))
-	families := slices.Sorted(maps.Keys(s.Skipped))
-	if level >= feature.Level2 {
-		return s.appendGroups(binary.AppendUvarint(output, 0), families)
-	}
-	output = binary.AppendUvarint(output, uint64(len(families)))
-	for _, family := range families {
-		output = s.Skipped[family].appendEncoding(binary.AppendUvarint(output, uint64(family)))
-	}
-	return output
+	const ungroupedFamilyCount = 0
+	return s.appendGroups(binary.AppendUvarint(output, ungroupedFamilyCount), slices.Sorted(maps.Keys(s.Skipped)))
 }
 
 // appendGroups appends each distinct frontier of the ascending families once, followed by the families that have it.
@@ -130,7 +121,8 @@ func (t *setTable) internSet(set Set) int {
 	return index
 }
 
-// DecodeSweepState is the inverse of SweepState.Encode at any level. Empty input is the zero state.
+// DecodeSweepState is the inverse of SweepState.Encode, and also reads the ungrouped families of feature level 1.
+// Empty input is the zero state.
 func DecodeSweepState(input []byte) (SweepState, error) {
 	if len(input) == 0 {
 		return SweepState{}, nil

@@ -45,7 +45,7 @@ type Header struct {
 	DurableLength int64
 	// Padding is the number of unused bytes after the content.
 	Padding uint16
-	// IsChunked means that CRCs are interleaved with the content. It requires feature.Level2.
+	// IsChunked means that CRCs are interleaved with the content.
 	IsChunked bool
 }
 
