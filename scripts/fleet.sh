@@ -165,7 +165,8 @@ read_node_metrics() {
     s/^cowstore_request_duration_seconds_count.*method="(\w+)".* /\1_total /p
     s/^cowstore_request_duration_seconds_sum.*method="(\w+)".* /\1_seconds_total /p
     s/^cowstore_request_errors_total.*"overloaded".* /refusals_total /p
-    s/^cowstore_((failed|store|gc|cluster|repair|relay|merge|partition|proxy|raft_leader|raft_log)[a-z_]*)(\{.*\})? /\1 /p'
+    s/^cowstore_request_errors_total.*code="(\w+)".* /errors_\1_total /p
+    /_bucket\{/!s/^cowstore_([a-z_]*)(\{.*\})? /\1 /p'
 }
 
 save_profile() {

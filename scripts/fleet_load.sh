@@ -4,8 +4,8 @@
 #   wait                        waits until every node is up and the cluster is healthy
 #   throughput                  runs `mix` in a closed loop
 #   prepare                     fills the cluster, and starts the load processes at a rate of 0 and the recorders
-#   phase NAME SECONDS PERCENT  offers that percentage of the target rate, which then stays in force. The report
-#                               requires the recovery of one named "power-loss". The step "schedule" runs the others
+#   phase NAME SECONDS PERCENT  offers that percentage of the target rate, which then stays in force. The step
+#                               "schedule" runs the plan's phases
 #   delete                      deletes one fill file of each host
 #   finish                      ends the load, and checks the recorded histories
 #   check                       verifies every file, and runs a full pass once all garbage should have been freed
@@ -121,7 +121,7 @@ prepare_load() {
   create_users
   start_benchmarks "$workload" --rate "$((publish_rate * max_rate_percent / 100 / process_count + 1))" \
     --rate-file rate --duration 1h --keep-files --files 1000 --file-size "$studio_file_size" --breakdown \
-    --users "$data_directory/$host-users" --parent "/jobs-$host"
+    --cold-start --users "$data_directory/$host-users" --parent "/jobs-$host"
   if [[ $role == load ]]; then
     for name in kept deleted; do
       cowstore stat "/fill-$host/$name" &>/dev/null ||

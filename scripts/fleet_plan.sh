@@ -13,15 +13,17 @@ garbage_deadline_s=120
 sample_interval_s=5
 
 user_count=3
-process_count=10
-clients_per_process=25
+# The stores have room for five processes' files and their garbage.
+process_count=5
+clients_per_process=50
 publish_rate=150
 max_rate_percent=400
-studio_file_size=384MiB
-fill_file_size=512MiB
+studio_file_size=256MiB
+fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
 schedule=("cold-start 65 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "overload 60 400" "after-overload 30 100" "idle 30 0")
+  "rack-cut 65 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100" "idle 30 0")
+profiled_phases=(target overload idle)
 # The first recorder_count load hosts of each role also run `faults record`.
 recorder_count=4
 farm_file_size=32MiB

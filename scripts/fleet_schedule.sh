@@ -6,6 +6,12 @@
 #   leader-paused    SIGSTOP to the catalog leader
 #   proxies-killed   SIGKILL to every fourth proxy
 #   no-proxies       SIGKILL to every proxy
+#
+# Whoever runs the fleet causes these faults from outside, a few seconds after the phase has begun. The first load host
+# records when the affected host stops answering, and the report counts from then.
+#
+#   rack-cut         the rack of the first block server loses its network for 30 s
+#   power-loss       every host but the load hosts loses power, and then runs "boot" and "schedule" with the same time
 
 sleep_until() { sleep "$(awk "BEGIN { delay = $1 - $EPOCHREALTIME; print (delay > 0 ? delay : 0) }")"; }
 
@@ -15,8 +21,10 @@ run_schedule() {
     read -r name seconds percent <<<"$phase"
     sleep_until "$start_time"
     if [[ $role == *load ]]; then
+      if ((host_index == 0)); then detect_fault "$name" $((start_time + seconds)) & fi
       run_phase "$name" "$start_time" "$seconds" "$percent"
-    else
+    elif ((EPOCHSECONDS < start_time + seconds / 2)); then
+      profile_phase "$name" $((start_time + seconds - 12)) &
       run_fault "$name" $((start_time + seconds / 2))
     fi
     ((start_time += seconds))
@@ -40,6 +48,29 @@ run_fault() {
   sleep_until "$2"
   signal_processes CONT node-0.lock
   start_nodes
+}
+
+# detect_fault PHASE_NAME END_TIME
+detect_fault() {
+  local address probe_time
+  case $1 in
+    rack-cut) address=$(awk '$1 == "block-server" { print $2; exit }' "$fleet/inventory")/$((first_port + 1)) ;;
+    power-loss) address=$(awk '$1 == "catalog" { print $2; exit }' "$fleet/inventory")/$first_port ;;
+    *) return 0 ;;
+  esac
+  while probe_time=$EPOCHSECONDS && ((probe_time < $2)); do
+    if ! timeout 2 bash -c ": </dev/tcp/$address" 2>/dev/null; then
+      record_result "$1_faults" 1 && record_result "$1_time" "$probe_time" && return
+    fi
+    sleep 0.2
+  done
+}
+
+# profile_phase PHASE_NAME START_TIME profiles every replica, and the first host of each other role.
+profile_phase() {
+  [[ " ${profiled_phases[*]} " == *" $1 "* && ($role == catalog || $host_index == 0) ]] || return 0
+  sleep_until "$2"
+  save_profile "$1" 10
 }
 
 is_leader() {

@@ -68,6 +68,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
 	flags.BoolVar(&options.Aged, "aged", false, "studio: patch every block several times first, and replace no file")
+	flags.BoolVar(&options.IsColdStart, "cold-start", false, "studio: each client connects in its first timed operation")
 	flags.StringVar(&options.SharedPath, "shared-file", "",
 		"farm: read `PATH`, which the first run creates and leaves for other processes; hot-file: likewise a directory")
 	flags.IntVar(&options.ProcessCount, "process-count", 1, "hot-file: number of processes that write to --shared-file")

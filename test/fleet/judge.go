@@ -62,11 +62,11 @@ func (r *report) judgeBlockServers() {
 	if target := r.findPhase("target", "studio"); target != nil {
 		r.judgeGarbage(target)
 	}
-	if powerLoss := r.requirePhase("power-loss"); powerLoss != nil {
-		outageStart, recoveryTime := r.findOutageStart(powerLoss), r.findRecoveryTime(powerLoss)
-		r.printVerdict(recoveryTime < powerLoss.end && recoveryTime-outageStart <= maxRecoverySeconds,
-			"power-loss: outside the limits for %d s, of which %d s before the restart; recovered=%t",
-			recoveryTime-outageStart, powerLoss.start-outageStart, recoveryTime < powerLoss.end)
+	if rackCut := r.judgeRecovery("rack-cut", maxFaultRecoverySeconds); rackCut != nil {
+		r.judgeFault(rackCut)
+	}
+	if powerLoss := r.judgeRecovery("power-loss", maxRecoverySeconds); powerLoss != nil {
+		r.printVerdict(len(r.results["power-loss_faults"]) > 0, "power-loss: a load host saw the fault")
 	}
 	if farm := r.requirePhase("farm"); farm != nil {
 		sum := r.latencies.SumSeconds("farm_read", farm.start, farm.end)
@@ -108,16 +108,6 @@ func (r *report) judgeGarbage(p *phase) {
 	r.printVerdict(lastCycle-firstCycle >= minCycleCount && maxAge <= r.garbageDeadline.Seconds() && overdueBytes == 0,
 		"garbage: cycles=%.0f max_age_s=%.0f overdue_gb=%.1f, allocated_gb from %.1f to %.1f", lastCycle-firstCycle,
 		maxAge, overdueBytes/1e9, initialBytes/1e9, r.sumGauge("file_system_bytes", p.end)/1e9)
-}
-
-// findOutageStart returns the second of the last successful publish before the phase, which begins with the restart.
-func (r *run) findOutageStart(p *phase) (start int64) {
-	for second, publishes := range r.latencies[p.workload+"_publish"] {
-		if second < p.start && publishes.CompletedCount > 0 {
-			start = max(start, second)
-		}
-	}
-	return start
 }
 
 // findRecoveryTime returns the first second from which both the next window and the whole rest of the phase are within

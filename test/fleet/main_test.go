@@ -70,7 +70,6 @@ func TestRecoveryEndsAfterTheLastRelapse(t *testing.T) {
 		return time.Millisecond, second < 2 || second > 4 && second != 12
 	})
 	powerLoss := &phase{workload: "studio", start: 1004, end: 1020, rate: 2 * testRate}
-	require.EqualValues(t, 1001, r.findOutageStart(powerLoss))
 	require.EqualValues(t, 1013, r.findRecoveryTime(powerLoss))
 }
 

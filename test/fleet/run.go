@@ -61,6 +61,12 @@ func loadRun(inventoryPath, directory string) (*run, error) {
 		}
 		return r.addHost(role, path)
 	})
+	for _, p := range r.phases {
+		// A phase whose fault comes from outside begins when a load host detects the fault.
+		if faultTimes := r.results[p.name+"_time"]; len(faultTimes) > 0 {
+			p.start = int64(slices.Min(faultTimes))
+		}
+	}
 	slices.SortStableFunc(r.phases, func(left, right *phase) int { return cmp.Compare(left.start, right.start) })
 	return r, err
 }

@@ -33,6 +33,8 @@ type Options struct {
 	Strict bool
 	// Aged makes studio start from files whose every block has been patched several times, and never replace them.
 	Aged bool
+	// IsColdStart makes the clients of studio connect in the timed part.
+	IsColdStart bool
 	// SharedPath is the file of farm, or the directory of hot-file's files. They are created if absent, and never removed.
 	SharedPath string
 	// ProcessIndex selects the blocks of hot-file's shared files that this one of ProcessCount processes writes.

@@ -36,7 +36,14 @@ func prepareStudio(ctx context.Context, r *run) (load.Workload, error) {
 	for index, client := range r.clients {
 		s.readers[index].client = client
 	}
+	if r.IsColdStart {
+		return s.restartClients(), err
+	}
 	return load.Workload{Publish: s.publishVersion, Read: s.readBlock}, err
+}
+
+func (s *studio) getReaders(worker *load.Worker) *readerPool {
+	return &s.readers[worker.Index%len(s.readers)]
 }
 
 func (s *studio) readBlock(ctx context.Context, worker *load.Worker) (int64, error) {
@@ -45,7 +52,7 @@ func (s *studio) readBlock(ctx context.Context, worker *load.Worker) (int64, err
 		source = s.population.pickOutput(worker)
 	}
 	return retryRaces(source, func(source *trackedFile) (int64, error) {
-		opened, err := s.readers[s.getClientIndex(worker)].acquireVersion(ctx, source)
+		opened, err := s.getReaders(worker).acquireVersion(ctx, source)
 		if err != nil {
 			return 0, err
 		}
@@ -83,7 +90,7 @@ func retryRaces(source *slot, operation func(*trackedFile) (int64, error)) (int6
 func (s *studio) patchInPlace(
 	ctx context.Context, worker *load.Worker, target *trackedFile, isAppend bool,
 ) (int64, error) {
-	transaction, err := s.getClient(worker).Begin(ctx)
+	transaction, err := s.getReaders(worker).client.Begin(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +111,7 @@ func (s *studio) patchInPlace(
 		result, err := transaction.Commit(ctx)
 		// Unless it is resolved, one unknown outcome makes every later check of the file fail.
 		if unknown, ok := errors.AsType[*cowstore.OutcomeUnknownError](err); ok {
-			return s.getClient(worker).Resolve(ctx, unknown.Transaction)
+			return s.getReaders(worker).client.Resolve(ctx, unknown.Transaction)
 		}
 		return result, err
 	})
@@ -116,7 +123,7 @@ func (s *studio) publishNewName(ctx context.Context, worker *load.Worker, source
 	var output *cowstore.File
 	var writes synthetic.Content
 	turnover := s.population.beginTurnover()
-	result, err := s.getClient(worker).Update(ctx, func(transaction *cowstore.Transaction) (err error) {
+	result, err := s.getReaders(worker).client.Update(ctx, func(transaction *cowstore.Transaction) (err error) {
 		if worker.Random.IntN(newFilePeriod) == 0 {
 			output, err = transaction.Create(ctx, path)
 			writes = synthetic.Content{newWrite(0, s.drawLength(worker))}
