@@ -29,7 +29,7 @@ func TestBenchMergesTheBreakdownsOfSeveralUsers(t *testing.T) {
 		path := filepath.Join(resultDirectory, workload)
 		output := cluster.MustRun(t, "bench", workload, "--json", "--breakdown", "--timeline", "--latency-log", path+".csv",
 			"--users", usersDirectory, "--parent", "/load", "--clients", "3", "--files", "20", "--file-size", "1MiB",
-			"--rate", "40", "--duration", "2s")
+			"--rate", "40", "--duration", "2s", "--cold-start")
 		require.NoError(t, os.WriteFile(path+".json", []byte(output), 0o600))
 		reportPaths, logPaths = append(reportPaths, path+".json"), append(logPaths, path+".csv")
 	}
