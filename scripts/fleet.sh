@@ -87,6 +87,8 @@ run_step() {
   cd "$log_directory/$role/$host"
   # shellcheck source=scripts/fleet_load.sh
   source "$fleet/fleet_load.sh"
+  # shellcheck source=scripts/fleet_side_load.sh
+  source "$fleet/fleet_side_load.sh"
   # shellcheck source=scripts/fleet_schedule.sh
   source "$fleet/fleet_schedule.sh"
   case $2 in

@@ -111,6 +111,7 @@ create_users() {
     path=$data_directory/$host-users/$index.toml
     [[ -e $path ]] || cowstore user add "$host-user-$index" --output "$path"
     cowstore grant "$host-user-$index" write "/jobs-$host"
+    cowstore grant "$host-user-$index" write /side
   done >>steps.log
 }
 

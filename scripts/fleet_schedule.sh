@@ -22,6 +22,7 @@ run_schedule() {
     sleep_until "$start_time"
     if [[ $role == *load ]]; then
       if ((host_index == 0)); then detect_fault "$name" $((start_time + seconds)) & fi
+      run_side_load "$name" "$start_time" "$seconds" &
       run_phase "$name" "$start_time" "$seconds" "$percent"
     elif ((EPOCHSECONDS < start_time + seconds / 2)); then
       profile_phase "$name" $((start_time + seconds - 12)) &
@@ -31,6 +32,7 @@ run_schedule() {
   done
   # The samples must cover the last phase.
   sleep_until $((start_time + 1))
+  [[ $role != *load ]] || wait
 }
 
 # run_fault PHASE_NAME END_TIME

@@ -68,6 +68,7 @@ func (r *report) judgeBlockServers() {
 	if powerLoss := r.judgeRecovery("power-loss", maxRecoverySeconds); powerLoss != nil {
 		r.printVerdict(len(r.results["power-loss_faults"]) > 0, "power-loss: a load host saw the fault")
 	}
+	r.judgeSideLoads()
 	if farm := r.requirePhase("farm"); farm != nil {
 		sum := r.latencies.SumSeconds("farm_read", farm.start, farm.end)
 		r.printVerdict(sum.FailedCount == 0 && sum.Latencies.CountOperations() > 0,
