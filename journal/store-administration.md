@@ -30,3 +30,22 @@ the witness record is copied before its directory is dropped.
   partition of the cluster has no complete running copy.
 - A disk that hangs keeps its files open until its operations return.
 - The memory limit and the bound on queued puts follow the number of stores at the start.
+
+## Naming a slow disk
+
+`store_slow` compared the last two puts of a store with the median store's mean. A put's latency includes its queue, and uploads avoid a slow store, or never reach a
+full one, so the evidence was both noisy and rare. The disk's queue already fits a seek time and a transfer rate to all of its work, scrubbing included. Heartbeats now carry
+that estimate for one block, and only a change of 25 ms causes one.
+
+Six modelled disks under `studio` for 40 s and then idle for 20 s, in virtual time, one run each. The figures are the seconds of those 60 in which an alert was raised.
+
+| first disk | publishes/s | put latency | with the service time |
+| --- | --- | --- | --- |
+| healthy | 6 | **2** (false) | 0; also at 8 publishes/s, which is above the peak |
+| 3 times slower | 3 | 5 | 45 |
+| 5 times slower | 3 | 20 | 49 |
+| 5 times slower | 0.3 | 30 | 33 |
+| 10 times slower | 3 | 34 | 59 |
+
+Healthy disks were estimated at up to 94 ms against a true 52, hence the factor of 2.5. The slow disks' estimates fell by more than half during the sweeps after the load;
+the model's index writes block no caller, which is the likely cause. The rule for puts stays for a disk that hangs or only syncs slowly, and now allows for the median service time.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type storeReport struct {
 	State         string `json:"state"`
 	ServerUp      bool   `json:"server_up"`
 	Error         string `json:"error,omitempty"`
+	Slow          bool   `json:"slow"`
 	ReplicaCount  int64  `json:"replica_count"`
 	UsedBytes     int64  `json:"used_bytes"`
 	CapacityBytes int64  `json:"capacity_bytes"`
@@ -33,6 +35,7 @@ func newStoreReport(store *protocol.StoreInfo) storeReport {
 	report := storeReport{
 		ID: formatStoreID(store.Id), Server: store.Server, Directory: store.Directory, State: "online", ServerUp: store.Up,
 		Error: store.Error, ReplicaCount: store.MemberCount, UsedBytes: store.UsedBytes, CapacityBytes: store.CapacityBytes,
+		Slow: store.Slowness != "",
 	}
 	if store.IsFailed {
 		report.State = "failed"
@@ -66,7 +69,8 @@ func newStoreListCommand(app *application) *cobra.Command {
 				if report := newStoreReport(store); store.IsFailed || !listsOnlyFailed {
 					reports, rows = append(reports, report), append(rows, []string{
 						report.ID, report.Server, report.Directory, report.State, fmt.Sprint(report.ReplicaCount),
-						units.FormatSize(report.UsedBytes), units.FormatSize(report.CapacityBytes), describeStoreProblem(store),
+						units.FormatSize(report.UsedBytes), units.FormatSize(report.CapacityBytes),
+						cmp.Or(describeStoreProblem(store), store.Slowness),
 					})
 				}
 			}

@@ -41,12 +41,22 @@ type Disk struct {
 	idleTime   time.Time
 	headPath   string
 	headOffset int64
+	slowdown   time.Duration
 	// resumed is open while the disk hangs, and otherwise closed or nil.
 	resumed chan struct{}
 }
 
 // New returns a Disk that keeps its files in fileSystem.
-func New(fileSystem vfs.FS) *Disk { return &Disk{FS: fileSystem, stopped: make(chan struct{})} }
+func New(fileSystem vfs.FS) *Disk {
+	return &Disk{FS: fileSystem, stopped: make(chan struct{}), slowdown: 1}
+}
+
+// SetSlowdown multiplies the duration of later operations by factor.
+func (d *Disk) SetSlowdown(factor int) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.slowdown = time.Duration(factor)
+}
 
 // GetStatistics includes the operations that are still in progress.
 func (d *Disk) GetStatistics() Statistics {
@@ -114,6 +124,7 @@ func (d *Disk) occupyDisk(duration time.Duration) time.Time {
 	if now := time.Now(); d.idleTime.Before(now) {
 		d.idleTime = now
 	}
+	duration *= d.slowdown
 	d.idleTime = d.idleTime.Add(duration)
 	d.statistics.BusyTime += duration
 	return d.idleTime

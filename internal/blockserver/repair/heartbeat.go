@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/keepalive"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -216,7 +217,9 @@ func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 		result.FreeBytes = 0
 	}
 	result.PutLatency, result.MinPutLatency = localStore.putLatency.takeReport()
-	result.Device = usage.Device
+	current, _ := h.getSettings()
+	blockCost := diskqueue.Cost{Seeks: 1, Bytes: int64(current.BlockSize)}
+	result.Device, result.ServiceTime = usage.Device, int64(localStore.GetQueue().EstimateServiceTime(blockCost))
 	return result
 }
 

@@ -20,6 +20,8 @@ const (
 	urgentSpaceDivisor, minSpaceDivisor = 4, 256
 	// A put latency is urgent if it doubles or halves above minUrgentLatency.
 	minUrgentLatency = 25 * time.Millisecond
+	// A change of the service time is ignored below minServiceTimeChange, so that scrubbing causes no heartbeat.
+	minServiceTimeChange = 25 * time.Millisecond
 )
 
 // change is how a heartbeat differs from the latest one that the leader has answered.
@@ -48,7 +50,8 @@ func compareUsage(previous, current *protocol.StoreUsage) change {
 		return urgentChange
 	case spaceChange > previous.FreeBytes/minSpaceDivisor, previous.UsedBytes != current.UsedBytes,
 		previous.OpeningTime != current.OpeningTime, previous.MinPutLatency != current.MinPutLatency,
-		highLatency-lowLatency > int64(time.Millisecond):
+		highLatency-lowLatency > int64(time.Millisecond),
+		time.Duration(previous.ServiceTime-current.ServiceTime).Abs() > minServiceTimeChange:
 		return gradualChange
 	}
 	return noChange

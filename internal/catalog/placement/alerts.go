@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
@@ -15,10 +14,8 @@ import (
 
 const (
 	nearlyFullPercent = 85
-	// A store is reported if its puts take longer than minAlertLatency and alertLatencyFactor times the median store's.
-	minAlertLatency, alertLatencyFactor = 100 * time.Millisecond, 10
-	spaceRemedy                         = "add block servers, or delete files and run `cowstore gc run`"
-	refusalRemedy                       = "correct its configuration, then restart it"
+	spaceRemedy       = "add block servers, or delete files and run `cowstore gc run`"
+	refusalRemedy     = "correct its configuration, then restart it"
 )
 
 type alertList []*protocol.Alert
@@ -35,9 +32,9 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 		s.addServerAlerts(&alerts, server, current)
 	}
 	for _, store := range s.stores {
-		if latency, isSlow := s.slowPutLatencies[store]; isSlow {
-			alerts.add("store_slow", fmt.Sprintf("uploads to store %016x, in %q on block server %q, take %s",
-				store.Id, store.Directory, store.Server, latency.Round(time.Millisecond)),
+		if store.Slowness != "" {
+			alerts.add("store_slow", fmt.Sprintf("store %016x, in %q on block server %q, is slow: %s",
+				store.Id, store.Directory, store.Server, store.Slowness),
 				"uploads avoid it; if this persists, check the disk, or run `cowstore store drain`")
 		}
 	}

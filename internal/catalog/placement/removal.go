@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -87,37 +88,70 @@ func (s *Service) checkDeparture(ctx context.Context, request departure) (isStop
 			}
 			stores, isRemoval := request.selectStores(server), request.state == removedState
 			isStopped = isRemoval && !s.detector.isUp(server, now)
-			var partitionCount int64
 			isOverdue := now-startTime > reportTimeoutCount*s.detector.getTimeout()
 			switch {
 			case isRemoval && !isStopped && !isOverdue && !server.confirmRunning(startTime):
 				return nil
 			case request.isForced:
-			case isRemoval && request.store != 0 && len(stores) == 0:
-				// The map no longer says which partitions a failed store has.
-				if partitionCount = s.getSummary().countEndangeredPartitions(); partitionCount == 0 {
-					partitionCount = s.countUnconfirmedPartitions(startTime)
-					isOverdue = now-startTime > pingTimeoutCount*s.detector.getTimeout()
-				}
-			case isStopped:
-				partitionCount = s.countLastCopies(stores, matchRunningSince(startTime))
-				if s.countLastCopies(stores, matchAnyServer) == 0 {
-					isOverdue = now-startTime > pingTimeoutCount*s.detector.getTimeout()
-				}
-			default:
 				isDone = true
-				return s.checkDrainSpace(stores, request.describeSubject())
+				return nil
 			}
-			if isDone = partitionCount == 0; !isDone && isOverdue {
-				return errcode.Conflict.Errorf("%s is not running, and may have the last copies of blocks in %d partitions: "+
+			var risk lastCopyRisk
+			if isStopped {
+				risk = s.assessStoppedStores(stores, startTime)
+			}
+			if risk.partitionCount == 0 && isRemoval && s.includesFailedStore(request, server) {
+				risk = s.assessFailedStore(startTime)
+			}
+			switch isDone = risk.partitionCount == 0; {
+			case isDone && !isStopped && len(stores) > 0:
+				return s.checkDrainSpace(stores, request.describeSubject())
+			case !isDone && now-startTime > risk.timeoutCount*s.detector.getTimeout():
+				return errcode.Conflict.Errorf("%s may have the last copies of blocks in %d partitions, on a disk that %s: "+
 					"start the servers that are down, or add --force to give those blocks up",
-					request.describeSubject(), partitionCount)
+					request.describeSubject(), risk.partitionCount, risk.diskState)
 			}
 			return nil
 		})
 		return isDone, err
 	})
 	return isStopped, err
+}
+
+// lastCopyRisk counts the partitions of which a removal may give up a last copy.
+type lastCopyRisk struct {
+	partitionCount int64
+	diskState      string
+	// timeoutCount is the number of liveness timeouts in which reports or pings may still lower partitionCount.
+	timeoutCount time.Duration
+}
+
+func (s *Service) assessStoppedStores(stores []*storeEntry, since time.Duration) lastCopyRisk {
+	risk := lastCopyRisk{s.countLastCopies(stores, matchRunningSince(since)), "is not running", reportTimeoutCount}
+	if s.countLastCopies(stores, matchAnyServer) == 0 {
+		risk.timeoutCount = pingTimeoutCount
+	}
+	return risk
+}
+
+// assessFailedStore checks every partition, because the map no longer says which ones a failed store has.
+func (s *Service) assessFailedStore(since time.Duration) lastCopyRisk {
+	risk := lastCopyRisk{s.getSummary().countEndangeredPartitions(), "has failed", reportTimeoutCount}
+	if risk.partitionCount == 0 {
+		risk.partitionCount, risk.timeoutCount = s.countUnconfirmedPartitions(since), pingTimeoutCount
+	}
+	return risk
+}
+
+// includesFailedStore reports whether request covers a store of server that has failed, and has not been removed.
+func (s *Service) includesFailedStore(request departure, server *serverEntry) bool {
+	if request.store != 0 {
+		return len(request.selectStores(server)) == 0
+	}
+	return slices.ContainsFunc(s.listStoreRecords(server), func(record *placementpb.StoreRecord) bool {
+		store := s.clusterMap.storesByID[record.Id]
+		return isKept(record) && (store == nil || !store.isRegistered())
+	})
 }
 
 func matchAnyServer(*serverEntry) bool { return true }

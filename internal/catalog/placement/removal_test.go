@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -64,4 +65,44 @@ func TestFailedStoreIsNotRemovedWhileStoppedServersCountAsUp(t *testing.T) {
 	require.True(t, h.getServerInfo(1).Up)
 	_, err = h.checkDeparture(t.Context(), removal)
 	require.ErrorIs(t, err, errcode.Conflict)
+}
+
+func TestRunningServerIsNotRemovedWhileItsFailedStoreMayHaveLastCopies(t *testing.T) {
+	h := newHarness(t, 6, 2)
+	h.options.Scheduler = advancingScheduler{h}
+	failed := h.requests[0]
+	failed.Registration = proto.CloneOf(failed.Registration)
+	failed.Registration.Stores, failed.Usage = failed.Registration.Stores[:1], failed.Usage[:1]
+	failed.StoreErrors, failed.FailedDirectories = []string{"input/output error"}, []string{"/disk2"}
+	h.sendHeartbeats()
+	h.sendHeartbeats()
+	removal := departure{server: "server-0", state: removedState}
+	_, err := h.checkDeparture(t.Context(), removal)
+	require.NoError(t, err)
+
+	h.requests = h.requests[:4]
+	h.now += 2 * h.detector.getTimeout()
+	h.options.Scheduler = heartbeatingScheduler{h}
+	h.runFor(2*h.detector.getTimeout(), nil)
+	_, err = h.checkDeparture(t.Context(), removal)
+	require.ErrorIs(t, err, errcode.Conflict)
+	require.ErrorContains(t, err, "on a disk that has failed")
+
+	for _, permitted := range []departure{
+		{server: "server-1", state: removedState},
+		{server: "server-0", state: removedState, isForced: true},
+		{server: "server-0", state: protocol.ServerState_SERVER_STATE_DRAINING},
+	} {
+		_, err = h.checkDeparture(t.Context(), permitted)
+		require.NoError(t, err)
+	}
+}
+
+// heartbeatingScheduler is an advancingScheduler under which the harness's servers stay up.
+type heartbeatingScheduler struct{ *harness }
+
+func (s heartbeatingScheduler) Wait(_ context.Context, _ <-chan struct{}, timeout time.Duration) bool {
+	s.now += timeout
+	s.sendHeartbeats()
+	return false
 }

@@ -31,8 +31,6 @@ type summary struct {
 	unregisteredRefusals []string
 	// stores has the failed ones too.
 	stores []*protocol.StoreInfo
-	// slowPutLatencies has the stores that are far slower than the median.
-	slowPutLatencies map[*protocol.StoreInfo]time.Duration
 	// writeError is why no partition is writable.
 	writeError        error
 	damagedPartitions []uint32
@@ -63,8 +61,7 @@ func (s *Service) computeSummary() *summary {
 	_, result.writeError = policy.FindWritable(cluster)
 	owners := make([]replicaOwner, len(cluster.Stores))
 	storeCounts := s.countStoresByFileSystem()
-	result.slowPutLatencies = map[*protocol.StoreInfo]time.Duration{}
-	latencyLimit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
+	slowStores := s.newSlowStoreDetector(cluster)
 	shortfalls := make([]int64, len(cluster.Stores))
 	if slices.ContainsFunc(cluster.Stores, func(store *policy.Store) bool { return store.IsDraining }) {
 		shortfalls = policy.MeasureDrainShortfall(cluster, s.options.Scheduler)
@@ -79,8 +76,8 @@ func (s *Service) computeSummary() *summary {
 			if store.isActive() {
 				result.freeBytes += store.usage.GetFreeBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
 			}
-			if latency := time.Duration(store.usage.GetMinPutLatency()); info.Up && latency > latencyLimit {
-				result.slowPutLatencies[stores[index]] = latency
+			if info.Up {
+				stores[index].Slowness = slowStores.describeSlowness(store.usage)
 			}
 		}
 	}

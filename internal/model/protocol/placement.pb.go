@@ -222,6 +222,8 @@ type StoreUsage struct {
 	Directory string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The least latency of the last few puts, if they are recent. Unlike the mean, it stays high while clients avoid it.
 	MinPutLatency int64 `protobuf:"varint,10,opt,name=min_put_latency,json=minPutLatency,proto3" json:"min_put_latency,omitempty"`
+	// How long the disk has recently needed to seek and transfer one block, without its queue. It is 0 from v0.3.0.
+	ServiceTime   int64 `protobuf:"varint,11,opt,name=service_time,json=serviceTime,proto3" json:"service_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -322,6 +324,13 @@ func (x *StoreUsage) GetDirectory() string {
 func (x *StoreUsage) GetMinPutLatency() int64 {
 	if x != nil {
 		return x.MinPutLatency
+	}
+	return 0
+}
+
+func (x *StoreUsage) GetServiceTime() int64 {
+	if x != nil {
+		return x.ServiceTime
 	}
 	return 0
 }
@@ -1644,7 +1653,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xcc\x02\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xef\x02\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1660,7 +1669,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\fopening_time\x18\b \x01(\x03R\vopeningTime\x12\x1c\n" +
 	"\tdirectory\x18\t \x01(\tR\tdirectory\x12&\n" +
 	"\x0fmin_put_latency\x18\n" +
-	" \x01(\x03R\rminPutLatency\"\xa0\x01\n" +
+	" \x01(\x03R\rminPutLatency\x12!\n" +
+	"\fservice_time\x18\v \x01(\x03R\vserviceTime\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +

@@ -44,7 +44,9 @@ type StoreInfo struct {
 	AwaitingFullPassCount int64 `protobuf:"varint,15,opt,name=awaiting_full_pass_count,json=awaitingFullPassCount,proto3" json:"awaiting_full_pass_count,omitempty"`
 	DrainShortfallBytes   int64 `protobuf:"varint,16,opt,name=drain_shortfall_bytes,json=drainShortfallBytes,proto3" json:"drain_shortfall_bytes,omitempty"`
 	// Why the server has not closed a removed store that has no partition left.
-	RemovalError  string `protobuf:"bytes,17,opt,name=removal_error,json=removalError,proto3" json:"removal_error,omitempty"`
+	RemovalError string `protobuf:"bytes,17,opt,name=removal_error,json=removalError,proto3" json:"removal_error,omitempty"`
+	// If the store is much slower than its peers, by how much.
+	Slowness      string `protobuf:"bytes,18,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *StoreInfo) GetDrainShortfallBytes() int64 {
 func (x *StoreInfo) GetRemovalError() string {
 	if x != nil {
 		return x.RemovalError
+	}
+	return ""
+}
+
+func (x *StoreInfo) GetSlowness() string {
+	if x != nil {
+		return x.Slowness
 	}
 	return ""
 }
@@ -468,7 +477,7 @@ var File_internal_model_protocol_stores_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_stores_proto_rawDesc = "" +
 	"\n" +
-	"$internal/model/protocol/stores.proto\x12\bcowstore\x1a'internal/model/protocol/placement.proto\"\xf3\x04\n" +
+	"$internal/model/protocol/stores.proto\x12\bcowstore\x1a'internal/model/protocol/placement.proto\"\x8f\x05\n" +
 	"\tStoreInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1c\n" +
@@ -489,7 +498,8 @@ const file_internal_model_protocol_stores_proto_rawDesc = "" +
 	"\x15unreadable_move_count\x18\x0e \x01(\x03R\x13unreadableMoveCount\x127\n" +
 	"\x18awaiting_full_pass_count\x18\x0f \x01(\x03R\x15awaitingFullPassCount\x122\n" +
 	"\x15drain_shortfall_bytes\x18\x10 \x01(\x03R\x13drainShortfallBytes\x12#\n" +
-	"\rremoval_error\x18\x11 \x01(\tR\fremovalError\"+\n" +
+	"\rremoval_error\x18\x11 \x01(\tR\fremovalError\x12\x1a\n" +
+	"\bslowness\x18\x12 \x01(\tR\bslowness\"+\n" +
 	"\x11ListStoresRequest\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\"8\n" +
 	"\tStoreList\x12+\n" +
