@@ -16,8 +16,10 @@ import (
 
 const (
 	defaultMaxLogSize = 64 << 20
-	segmentsPerLog    = 16
-	logPageSize       = 4096
+	// catchUpLogFactor times defaultMaxLogSize is about two minutes of 6,000 commits a second.
+	catchUpLogFactor = 8
+	segmentsPerLog   = 16
+	logPageSize      = 4096
 )
 
 // StateMachine is the replicated state.
@@ -25,6 +27,9 @@ type StateMachine = core.StateMachine
 
 // Statistics holds a replica's gauges and counters.
 type Statistics = core.Statistics
+
+// ReadWaits is part of Statistics.
+type ReadWaits = core.ReadWaits
 
 // Options configures one replica.
 type Options struct {
@@ -47,7 +52,7 @@ type Options struct {
 	ObserveWitness func(ctx context.Context, address string)
 	// Logger must not block (see asynclog), or a stalled log file would stop Raft.
 	Logger *slog.Logger
-	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.
+	// MaxLogSize bounds the bytes of applied entries while no member lags. The default is 64 MiB.
 	MaxLogSize int
 	// IsSimulated lets the replica run in a synctest bubble. It then measures neither the network poller nor CPU time.
 	IsSimulated bool

@@ -76,7 +76,8 @@ func Open(options Options) (*Replica, error) {
 			r.reads.closeGroup()
 			r.leaderReads.closeGroup()
 		},
-		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
+		MaxLogSize: options.MaxLogSize, CatchUpLogSize: catchUpLogFactor * options.MaxLogSize,
+		MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -46,6 +46,15 @@ func addConsensus(scrape Scrape, raft consensus.Statistics) {
 	addCounter(scrape, "raft_leader_changes_total", "Times that the replica learned of a leader.", raft.LeaderChangeCount)
 	addCounter(scrape, "raft_log_syncs_total", "Durable writes of the log.", raft.SyncCount)
 	addCounter(scrape, "raft_snapshots_total", "Snapshots installed.", raft.SnapshotCount)
+	addCounter(scrape, "raft_apply_seconds_total", "Time that the state machine was busy.", raft.ApplyTime.Seconds())
+	addReadWaits(scrape.withLabels(prometheus.Labels{"cause": "confirmation"}), raft.ConfirmationWaits)
+	addReadWaits(scrape.withLabels(prometheus.Labels{"cause": "apply"}), raft.ApplyWaits)
+}
+
+func addReadWaits(scrape Scrape, waits consensus.ReadWaits) {
+	addCounter(scrape, "raft_read_waits_total", "Waits of batches of reads.", waits.Count)
+	addCounter(scrape, "raft_read_slow_waits_total", "Those of 25 ms or more.", waits.SlowCount)
+	addCounter(scrape, "raft_read_wait_seconds_total", "Their duration.", waits.TotalTime.Seconds())
 }
 
 func addAdmission(scrape Scrape, queue flow.Statistics) {

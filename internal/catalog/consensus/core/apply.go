@@ -49,7 +49,10 @@ func (a *applier) submitApply(message *raftpb.Message) {
 			results = n.config.Machine.Apply(entries[0].GetIndex(), commands, metadata)
 			return nil
 		},
-		Complete: func(error, time.Duration) { a.completeApply(message, membership, results) },
+		Complete: func(_ error, elapsed time.Duration) {
+			n.statistics.ApplyTime += elapsed
+			a.completeApply(message, membership, results)
+		},
 	})
 }
 

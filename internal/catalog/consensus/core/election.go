@@ -96,12 +96,13 @@ func (e *election) discardVotes() {
 	}
 }
 
-// drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers.
+// drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers. One that is
+// catching up comes last, because it could serve nothing until it has applied its log.
 func (e *election) drawCampaignOffset() int {
 	n := e.engine
 	rank := 0
 	for _, member := range n.storage.membership.GetMembers() {
-		if member.IsVoter() && member.RaftId < n.state.RaftID && member.RaftId != e.leaderID {
+		if member.IsVoter() && (member.RaftId < n.state.RaftID || n.monitor.isCatchingUp) && member.RaftId != e.leaderID {
 			rank++
 		}
 	}

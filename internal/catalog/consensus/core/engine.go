@@ -36,8 +36,9 @@ const (
 	retryTicks = 10
 
 	maxInflightMessages = 1024
-	maxInflightBytes    = 16 << 20
-	maxApplyingBytes    = 1 << 20
+	// maxInflightBytes bounds the queue that a follower which catches up causes on the leader's link.
+	maxInflightBytes = 2 << 20
+	maxApplyingBytes = 1 << 20
 )
 
 // Config holds an Engine's dependencies and limits.
@@ -58,8 +59,10 @@ type Config struct {
 	Random *rand.Rand
 	// Logger must not block.
 	Logger *slog.Logger
-	// MaxLogSize bounds the memory of applied entries, in bytes, except while a follower catches up from a snapshot.
+	// MaxLogSize bounds the memory of applied entries, in bytes, except while a member is absent or catches up.
 	MaxLogSize int
+	// CatchUpLogSize is how many more bytes are kept for a member that lags, so that it needs no snapshot.
+	CatchUpLogSize int
 	// MaxMessageSize bounds the bytes of entries in a Raft message that has more than one.
 	MaxMessageSize uint64
 	// RejoinTimeout is how long a recovery waits for all replicas before it also asks for a new Raft ID.
@@ -130,7 +133,8 @@ func (n *Engine) createComponents(local *consensuspb.LocalState) {
 	n.images.engine, n.status.engine, n.writer.engine, n.applier.engine, n.proposals.engine = n, n, n, n, n
 	n.reads, n.pacer = readQueue{engine: n, requestID: n.peers.processID}, pacer{engine: n}
 	n.truncation = truncation{
-		engine: n, checkpoints: []uint64{n.storage.applied.index}, appliedSize: n.storage.measureAppliedEntries(),
+		engine: n, checkpoints: []checkpoint{{index: n.storage.applied.index}},
+		appliedSize: n.storage.measureAppliedEntries(),
 	}
 	n.monitor = monitor{engine: n, lastTickTime: n.env.Now(), periodStart: n.env.Now()}
 }
@@ -203,8 +207,8 @@ func (n *Engine) startRaft() {
 func (n *Engine) Tick(cpuTime time.Duration) {
 	n.processReady()
 	n.tickCount++
-	n.router.tickCommit = n.state.Commit
 	n.monitor.tickMonitor(cpuTime)
+	n.router.tickCommit = n.state.Commit
 	if n.election.isLeader() {
 		n.raft.Tick()
 	} else if n.raft != nil {

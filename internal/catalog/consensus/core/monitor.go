@@ -43,6 +43,9 @@ type monitor struct {
 	commitHistory [commitHistoryLength]uint64
 	// hasLeaderIndex is true if the last of those includes the report of another replica that leads.
 	hasLeaderIndex bool
+	// isCatchingUp is true from when a follower lacks an entry that was committed a whole healthPeriod ago, until it is
+	// at most a tick behind.
+	isCatchingUp bool
 }
 
 type peerHealth struct {
@@ -81,6 +84,7 @@ func (m *monitor) tickMonitor(cpuTime time.Duration) {
 		m.finishPeriod(now)
 		n.transfer.replaceSlowLeader()
 	}
+	m.updateCatchUp()
 	n.transfer.tickLoadProbe(now)
 	// The pings of the first tick complete the handshakes before the first campaign.
 	if isPeriodOver || n.tickCount%pingTicks == 1 || n.transfer.probe.isRunning() {
@@ -131,6 +135,15 @@ func (m *monitor) recordCommitIndex() {
 		m.commitHistory[index] = max(m.engine.state.Commit, leaderIndex)
 	}
 	m.hasLeaderIndex = leaderIndex != 0
+}
+
+func (m *monitor) updateCatchUp() {
+	n := m.engine
+	requiredIndex := m.commitHistory[commitHistoryLength-2]
+	if m.isCatchingUp {
+		requiredIndex = max(m.commitHistory[commitHistoryLength-1], n.router.tickCommit)
+	}
+	m.isCatchingUp = n.storage.applied.index < requiredIndex
 }
 
 // compareWithPeers adds the loss rate and the degradations to the report.
@@ -211,6 +224,7 @@ func (m *monitor) sendPing(p *peer) {
 
 func (m *monitor) handlePing(p *peer, ping *consensuspb.Ping) {
 	p.health.report, p.health.incomingLossRate = ping.Health, ping.LossRate
+	p.appliedIndex = max(p.appliedIndex, ping.Health.GetAppliedIndex())
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
 	m.engine.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}})
 }

@@ -10,20 +10,24 @@ import (
 
 // journal/paced-consensus.md has the measurements behind these values.
 const (
-	// roundInterval is the mean time between the rounds of a busy replica.
-	roundInterval = time.Millisecond
+	// The mean time between the rounds of a busy replica is its round trip to a majority, within these bounds.
+	minRoundInterval, maxRoundInterval = time.Millisecond, 2 * time.Millisecond
 	// roundBurstCount rounds may follow each other at once, so that requests that overlap by chance do not wait.
 	roundBurstCount = 8
 )
 
 // pacer sends Raft's messages in rounds, each of which is one packet for each peer. A replica that awaits nothing
-// starts a round at once, so sequential requests are never delayed. A busy one starts one each roundInterval.
+// starts a round at once, so sequential requests are never delayed. A busy one starts one each getRoundInterval.
 type pacer struct {
 	engine *Engine
 	// dueTime is the earliest start of a busy replica's next round.
 	dueTime time.Duration
 	// hasMessages is true if any peer's outbox may have a message.
 	hasMessages bool
+}
+
+func (p *pacer) getRoundInterval() time.Duration {
+	return min(max(time.Duration(p.engine.monitor.report.GetRoundTripTime()), minRoundInterval), maxRoundInterval)
 }
 
 // queueMessage adds message to the next round.
@@ -48,7 +52,7 @@ func (p *pacer) sendRound() {
 	if !p.hasMessages {
 		return
 	}
-	now := n.env.Now()
+	now, roundInterval := n.env.Now(), p.getRoundInterval()
 	p.dueTime = min(max(p.dueTime, now-(roundBurstCount-1)*roundInterval), now) + roundInterval
 	for _, recipient := range n.peers.known {
 		if len(recipient.outbox) > 0 {
@@ -74,7 +78,7 @@ func (n *Engine) GetFlushDelay() time.Duration {
 		dueTime = n.pacer.dueTime
 	}
 	if len(n.reads.waiting) > 0 && !n.election.isLeader() && !n.pacer.hasMessages {
-		dueTime = max(dueTime, n.reads.requestTime+readRequestInterval)
+		dueTime = max(dueTime, n.reads.getNextRequestTime())
 	}
 	return max(dueTime-n.env.Now(), 0)
 }

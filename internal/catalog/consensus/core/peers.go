@@ -40,7 +40,9 @@ type peer struct {
 	awaitedCommit uint64
 	// imageIndex is the end of the last image that the peer fetched, until it has caught up.
 	imageIndex uint64
-	health     peerHealth
+	// appliedIndex is the highest that any process at the address has reported. Its log normally extends that far.
+	appliedIndex uint64
+	health       peerHealth
 }
 
 // peerTable tracks the latest process at each other address, and exchanges envelopes with it.

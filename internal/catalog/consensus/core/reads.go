@@ -9,9 +9,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// readRequestInterval is the minimum time between two ReadIndex requests of a follower that are both in flight, unless
-// the second one joins other messages. It exceeds roundInterval, so that under load all do.
-const readRequestInterval = 2 * roundInterval
+// slowReadWait is the wait from which ReadWaits counts a batch as slow.
+const slowReadWait = 25 * time.Millisecond
+
+// ReadWaits describes one kind of wait of the batches of reads.
+type ReadWaits struct {
+	Count, SlowCount uint64
+	TotalTime        time.Duration
+}
+
+func (w *ReadWaits) addWait(duration time.Duration) {
+	w.Count, w.TotalTime = w.Count+1, w.TotalTime+duration
+	if duration >= slowReadWait {
+		w.SlowCount++
+	}
+}
 
 type pendingRead struct {
 	complete func(error)
@@ -45,12 +57,14 @@ type requestedBatch struct {
 	reads       readBatch
 	requestID   uint64
 	requestTick uint64
+	requestTime time.Duration
 }
 
 type confirmedBatch struct {
-	reads       readBatch
-	index       uint64
-	requestTick uint64
+	reads            readBatch
+	index            uint64
+	requestTick      uint64
+	confirmationTime time.Duration
 }
 
 // readQueue batches reads into ReadIndex requests. A read never joins a request that was sent before it arrived.
@@ -93,7 +107,8 @@ func (q *readQueue) flushReads(mayStart bool) {
 		return
 	}
 	isFollowing := !n.election.isLeader() && n.election.leaderID != raft.None
-	if isFollowing && q.isFarBehind() {
+	n.monitor.updateCatchUp()
+	if isFollowing && n.monitor.isCatchingUp {
 		q.abortReads()
 		return
 	}
@@ -104,22 +119,22 @@ func (q *readQueue) flushReads(mayStart bool) {
 			return
 		}
 	}
-	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.requestTime+readRequestInterval
+	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.getNextRequestTime()
 	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		if notify := n.config.BeforeReadRequest; notify != nil {
 			notify()
 		}
 		q.requestID++
-		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount})
+		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount, n.env.Now()})
 		q.waiting, q.requestTime = nil, n.env.Now()
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
 	}
 }
 
-// isFarBehind reports whether a follower lacks an entry that was committed a whole healthPeriod ago. Its reads would
-// wait about as long, so it sends their callers elsewhere.
-func (q *readQueue) isFarBehind() bool {
-	return q.engine.storage.applied.index < q.engine.monitor.commitHistory[commitHistoryLength-2]
+// getNextRequestTime separates two ReadIndex requests of a follower that are both in flight, unless the second one joins
+// other messages. The interval exceeds that of the rounds, so that under load all do.
+func (q *readQueue) getNextRequestTime() time.Duration {
+	return q.requestTime + 2*q.engine.pacer.getRoundInterval()
 }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
@@ -138,7 +153,7 @@ func (q *readQueue) isOverdue(requestTick uint64) bool {
 
 // expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
 func (q *readQueue) expireReads() {
-	if q.isFarBehind() || len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) ||
+	if q.engine.monitor.isCatchingUp || len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) ||
 		len(q.confirmed) > 0 && q.isOverdue(q.confirmed[0].requestTick) {
 		q.abortReads()
 	}
@@ -182,7 +197,10 @@ func (q *readQueue) confirmReads(states []raft.ReadState) {
 		requestID := binary.LittleEndian.Uint64(state.RequestCtx)
 		count := 1 + slices.IndexFunc(q.requested, func(batch requestedBatch) bool { return batch.requestID == requestID })
 		for _, batch := range q.requested[:count] {
-			q.confirmed = append(q.confirmed, confirmedBatch{batch.reads.completeRemoteReads(), state.Index, batch.requestTick})
+			now := q.engine.env.Now()
+			q.engine.statistics.ConfirmationWaits.addWait(now - batch.requestTime)
+			q.confirmed = append(q.confirmed,
+				confirmedBatch{batch.reads.completeRemoteReads(), state.Index, batch.requestTick, now})
 		}
 		q.requested = slices.Delete(q.requested, 0, count)
 		q.completeReads()
@@ -192,6 +210,7 @@ func (q *readQueue) confirmReads(states []raft.ReadState) {
 func (q *readQueue) completeReads() {
 	count := 0
 	for ; count < len(q.confirmed) && q.confirmed[count].index <= q.engine.storage.applied.index; count++ {
+		q.engine.statistics.ApplyWaits.addWait(q.engine.env.Now() - q.confirmed[count].confirmationTime)
 		q.confirmed[count].reads.complete(nil)
 	}
 	q.confirmed = slices.Delete(q.confirmed, 0, count)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -22,6 +23,10 @@ type Statistics struct {
 	LeaderChangeCount, TransferCount uint64
 	// SyncCount counts log writes; SnapshotCount, installed snapshots.
 	SyncCount, SnapshotCount uint64
+	// A batch of reads waits for the confirmation of its index, and then for the state machine to reach that.
+	ConfirmationWaits, ApplyWaits ReadWaits
+	// ApplyTime is how long the state machine has been busy.
+	ApplyTime time.Duration
 	// RecoveryCount counts completed recoveries (R14). Of those, LogCopyCount copied a log and RejoinCount took a new ID.
 	RecoveryCount, LogCopyCount, RejoinCount uint64
 }

@@ -2,6 +2,7 @@ package core
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
@@ -16,7 +17,7 @@ const maxCheckpointCount = 48
 type truncation struct {
 	engine *Engine
 	// checkpoints is ascending, and holds those to which the log has not been truncated.
-	checkpoints []uint64
+	checkpoints []checkpoint
 	// appliedSize is the size of the entries that were applied since the last checkpoint.
 	appliedSize int
 	// recycledPaddingSize is the log's padding size when segments were last recycled for their padding.
@@ -24,6 +25,12 @@ type truncation struct {
 	isRunning           bool
 	// isLowOnSpace is true if the last task failed for lack of space.
 	isLowOnSpace bool
+}
+
+type checkpoint struct {
+	index uint64
+	// size is that of the entries since the previous checkpoint.
+	size int
 }
 
 // maintainLog starts a checkpoint or the recycling of segments, if one is due.
@@ -35,7 +42,7 @@ func (t *truncation) maintainLog() {
 	case t.appliedSize >= n.config.MaxLogSize/2:
 		index, size := n.storage.applied.index, t.appliedSize
 		t.submitMaintenance("sync the state machine", n.config.Machine.Sync, func() {
-			t.checkpoints, t.appliedSize = append(t.checkpoints, index), t.appliedSize-size
+			t.checkpoints, t.appliedSize = append(t.checkpoints, checkpoint{index, size}), t.appliedSize-size
 			t.truncateLog()
 			t.recycleSegments(n.storage.getBaseIndex())
 		})
@@ -73,9 +80,9 @@ func (t *truncation) submitMaintenance(operation string, run func() error, onSuc
 }
 
 func (t *truncation) truncateLog() {
-	retainedIndex := t.findRetainedIndex()
-	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0] <= retainedIndex {
-		if index := t.checkpoints[0]; index > t.engine.storage.getBaseIndex() {
+	retainedIndex := min(t.findRetainedIndex(), t.findLaggingIndex())
+	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0].index <= retainedIndex {
+		if index := t.checkpoints[0].index; index > t.engine.storage.getBaseIndex() {
 			assertNoError(t.engine.storage.Compact(index))
 		}
 		t.checkpoints = t.checkpoints[1:]
@@ -101,4 +108,30 @@ func (t *truncation) findRetainedIndex() uint64 {
 		}
 	}
 	return retainedIndex
+}
+
+// findLaggingIndex returns the lowest applied index among the other members that can catch up from at most
+// Config.CatchUpLogSize more bytes of this log. Followers keep those entries too, because the absent member is often the
+// last leader.
+func (t *truncation) findLaggingIndex() uint64 {
+	n := t.engine
+	laggingIndex := uint64(math.MaxUint64)
+	if n.monitor.isDiskFull {
+		return laggingIndex
+	}
+	var lowestIndex uint64
+	remainingSize := n.config.CatchUpLogSize
+	for _, earlier := range slices.Backward(t.checkpoints[:len(t.checkpoints)-1]) {
+		if remainingSize -= earlier.size; remainingSize < 0 {
+			lowestIndex = earlier.index
+			break
+		}
+	}
+	lowestIndex = max(lowestIndex, n.storage.getBaseIndex())
+	for _, p := range n.peers.known {
+		if p.appliedIndex >= lowestIndex && n.storage.membership.FindByAddress(p.address) != nil {
+			laggingIndex = min(laggingIndex, p.appliedIndex)
+		}
+	}
+	return laggingIndex
 }
