@@ -131,8 +131,8 @@ func (q *readQueue) flushReads(mayStart bool) {
 	}
 }
 
-// getNextRequestTime separates two ReadIndex requests of a follower that are both in flight, unless the second one joins
-// other messages. The interval exceeds that of the rounds, so that under load all do.
+// getNextRequestTime separates two ReadIndex requests of a follower that are both in flight, unless the second one
+// joins other messages. The interval exceeds that of the rounds, so that under load all do.
 func (q *readQueue) getNextRequestTime() time.Duration {
 	return q.requestTime + 2*q.engine.pacer.getRoundInterval()
 }

@@ -111,8 +111,8 @@ func (t *truncation) findRetainedIndex() uint64 {
 }
 
 // findLaggingIndex returns the lowest applied index among the other members that can catch up from at most
-// Config.CatchUpLogSize more bytes of this log. Followers keep those entries too, because the absent member is often the
-// last leader.
+// Config.CatchUpLogSize more bytes of this log. Followers keep those entries too, because the absent member is often
+// the last leader.
 func (t *truncation) findLaggingIndex() uint64 {
 	n := t.engine
 	laggingIndex := uint64(math.MaxUint64)
