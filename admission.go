@@ -1,9 +1,12 @@
 package cowstore
 
 import (
+	"context"
 	"io"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 )
 
@@ -13,24 +16,53 @@ const (
 	targetCommitLatency = 500 * time.Millisecond
 )
 
-// acquirePermit treats the first read as a part of Open, which has waited for a processor.
-func (r *Reader) acquirePermit() (*admission.Permit, error) {
-	if r.hasRead.Swap(true) {
-		if err := r.client.limiter.WaitForProcessor(r.ctx); err != nil {
-			return nil, err
+// newOperation returns the state that the requests of one read or one transaction share.
+func (c *Client) newOperation(ctx context.Context) *retry.Operation {
+	operation := c.limiter.NewOperation()
+	if outage.FromContext(ctx) != nil {
+		// The operation is a step of a transfer.
+		operation.RecordProgress(retry.TransferSize)
+	}
+	return operation
+}
+
+// joinOperation returns the context of the requests of one of t's calls.
+func (t *Transaction) joinOperation(ctx context.Context) context.Context {
+	t.upload.Operation.RestartIfExpired()
+	return retry.WithOperation(ctx, t.upload.Operation)
+}
+
+// admitRead returns the context of one read. The first one is a part of Open, which has waited for a processor.
+func (r *Reader) admitRead() (context.Context, *admission.Permit, error) {
+	operation := r.openOperation.Swap(nil)
+	isNew := operation == nil
+	if isNew {
+		operation = r.client.newOperation(r.ctx)
+		operation.RecordProgress(r.readBytes.Load())
+	}
+	ctx := retry.WithOperation(r.ctx, operation)
+	if isNew {
+		if err := r.client.limiter.WaitForProcessor(ctx); err != nil {
+			return nil, nil, err
 		}
 	}
-	return r.client.limiter.Acquire(r.ctx)
+	permit, err := r.client.limiter.Acquire(ctx)
+	if err == nil {
+		permit.ReleaseWhenShed(operation)
+	}
+	return ctx, permit, err
 }
 
 // admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
 type admittedWriter struct {
-	output io.Writer
-	permit *admission.Permit
+	output    io.Writer
+	permit    *admission.Permit
+	operation *retry.Operation
 }
 
 func (w *admittedWriter) Write(p []byte) (int, error) {
 	w.finishPermit(nil)
+	w.operation.RecordProgress(int64(len(p)))
 	return w.output.Write(p)
 }
 

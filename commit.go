@@ -39,7 +39,9 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	if err != nil {
 		return CommitResult{}, err
 	}
+	ctx = t.joinOperation(ctx)
 	permit := t.client.limiter.ForceAcquire()
+	permit.ReleaseWhenShed(t.upload.Operation)
 	t.reservation.Release()
 	result, err := t.commitOperations(ctx)
 	if errors.Is(err, errcode.PermissionDenied) && slices.ContainsFunc(t.listFiles(), (*File).hasBase) {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 )
@@ -39,7 +40,9 @@ type openVersion struct {
 	pin      *session.Pin
 	content  *content.Reader
 	isClosed atomic.Bool
-	hasRead  atomic.Bool
+	// openOperation is that of Open, until the first read continues it.
+	openOperation atomic.Pointer[retry.Operation]
+	readBytes     atomic.Int64
 }
 
 // Open opens the current version of a file. ctx also governs the Reader's reads.
@@ -49,14 +52,20 @@ func (c *Client) Open(ctx context.Context, path string) (*Reader, error) {
 
 // OpenVersion opens a current or retained version of path, which may have been deleted.
 func (c *Client) OpenVersion(ctx context.Context, path string, version Version) (*Reader, error) {
-	if err := c.limiter.WaitForProcessor(ctx); err != nil {
+	operation := c.newOperation(ctx)
+	openContext := retry.WithOperation(ctx, operation)
+	if err := c.limiter.WaitForProcessor(openContext); err != nil {
 		return nil, err
 	}
-	pin, err := c.pinVersion(ctx, path, version)
+	pin, err := c.pinVersion(openContext, path, version)
 	if err != nil {
 		return nil, err
 	}
-	return c.newReader(ctx, pin)
+	reader, err := c.newReader(ctx, pin)
+	if err == nil {
+		reader.openOperation.Store(operation)
+	}
+	return reader, err
 }
 
 // newReader takes ownership of pin.
@@ -88,11 +97,12 @@ func (r *Reader) Size() int64 { return r.content.Size() }
 // ReadAt implements io.ReaderAt. Sequential calls trigger read-ahead.
 func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
 	return readVersion(r, func() (int, error) {
-		permit, err := r.acquirePermit()
+		ctx, permit, err := r.admitRead()
 		if err != nil {
 			return 0, err
 		}
-		count, err := r.content.ReadAt(r.ctx, p, offset)
+		count, err := r.content.ReadAt(ctx, p, offset)
+		r.readBytes.Add(int64(count))
 		permit.Finish(targetReadLatency, err)
 		return count, err
 	})
@@ -123,12 +133,13 @@ func (r *Reader) WriteTo(w io.Writer) (int64, error) {
 // WriteRangeTo writes length bytes from offset to w, or fewer if the file ends first. It fetches blocks in parallel.
 func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) {
 	return readVersion(r, func() (int64, error) {
-		permit, err := r.acquirePermit()
+		ctx, permit, err := r.admitRead()
 		if err != nil {
 			return 0, err
 		}
-		output := &admittedWriter{w, permit}
-		count, err := r.content.WriteRange(r.ctx, output, offset, length)
+		output := &admittedWriter{w, permit, retry.GetOperation(ctx)}
+		count, err := r.content.WriteRange(ctx, output, offset, length)
+		r.readBytes.Add(count)
 		output.finishPermit(err)
 		return count, err
 	})

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
@@ -80,6 +81,7 @@ func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.f
 
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	ctx = retry.WithOperation(ctx, c.newOperation(ctx))
 	if err := c.limiter.WaitForProcessor(ctx); err != nil {
 		return nil, err
 	}
@@ -93,6 +95,7 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 		return nil, err
 	}
 	upload := c.blocks.NewUpload(leased.ID, leased.LeaseToken)
+	upload.Operation = retry.GetOperation(ctx)
 	return &Transaction{
 		ctx: ctx, client: c, lease: leased, upload: upload, reservation: reservation,
 		initialUploadedBytes: c.Statistics().UploadedBytes,

@@ -31,7 +31,7 @@ func (t *Transaction) Edit(ctx context.Context, path string, options ...Operatio
 		return nil, err
 	}
 	if parsed.has(kindMerge) && parsed.expectedVersion != 0 {
-		base, err := t.client.pinVersion(ctx, path, parsed.expectedVersion)
+		base, err := t.client.pinVersion(t.joinOperation(ctx), path, parsed.expectedVersion)
 		if err == nil {
 			return t.addDerivedFile(parsed, base)
 		}
@@ -84,7 +84,7 @@ func (t *Transaction) Clone(ctx context.Context, source, path string, options ..
 	if err != nil {
 		return nil, err
 	}
-	base, err := t.client.pinVersion(ctx, source, parsed.sourceVersion)
+	base, err := t.client.pinVersion(t.joinOperation(ctx), source, parsed.sourceVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +183,7 @@ func (t *Transaction) adoptBase(
 // pinCurrentVersion looks up the base of a change in place. That version becomes the precondition unless options has
 // one, which is then checked before anything is uploaded.
 func (t *Transaction) pinCurrentVersion(ctx context.Context, options *operationOptions) (*session.Pin, error) {
-	current, err := t.client.pinVersion(ctx, options.path, 0)
+	current, err := t.client.pinVersion(t.joinOperation(ctx), options.path, 0)
 	if err != nil {
 		return nil, err
 	}

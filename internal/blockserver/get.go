@@ -1,6 +1,7 @@
 package blockserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -51,6 +52,7 @@ func (s *Server) getBlock(
 		}
 		defer rpc.RunAfterResponse(ctx, finish)
 	}
+	start := s.scheduler.Now()
 	content, err := s.findContent(ctx, requested, request.IsNode && requested.IsWhole())
 	if refusal, ok := errors.AsType[*diskqueue.Refusal](err); ok && requested.MaxDelay > 0 {
 		return &protocol.GetBlockResponse{DelayMicroseconds: uint32(min(refusal.Delay, time.Hour).Microseconds())}, nil, nil
@@ -58,7 +60,12 @@ func (s *Server) getBlock(
 	if err != nil {
 		return nil, nil, err
 	}
-	return protocol.NewGetBlockResponse(requested.Selection, content), content, nil
+	response := protocol.NewGetBlockResponse(requested.Selection, content)
+	if _, isForwarded := rpc.GetProxy(ctx); isForwarded && !rpc.IsInline(ctx) {
+		response = cmp.Or(response, &protocol.GetBlockResponse{})
+		response.DiskMicroseconds = uint32(min(s.scheduler.Now()-start, time.Hour).Microseconds())
+	}
+	return response, content, nil
 }
 
 func (s *Server) acceptsRelay(request *protocol.GetBlockRequest) bool {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 )
@@ -39,13 +40,15 @@ func NewWaiter(scheduler sched.Scheduler, requestTimeout time.Duration, report f
 }
 
 // WaitForRetry reports, after a short delay, whether a request that began at start and failed with cause gets another
-// timeout period. An early errcode.Overloaded is load shedding and not an outage, so it gets none.
+// timeout period. An errcode.Overloaded that is early, or that has ended the retry.Operation of ctx, is load shedding
+// and not an outage, so it gets none.
 func (w *Waiter) WaitForRetry(ctx context.Context, start time.Duration, cause error) bool {
 	if w == nil || ctx.Err() != nil || !errcode.IsTransient(cause) {
 		return false
 	}
 	now := w.scheduler.Now()
-	if now-start >= Timeout || now-start < w.requestTimeout && errcode.Classify(cause) == errcode.Overloaded {
+	isShed := errcode.Classify(cause) == errcode.Overloaded
+	if now-start >= Timeout || isShed && (now-start < w.requestTimeout || retry.GetOperation(ctx).HasExpired()) {
 		return false
 	}
 	w.mutex.Lock()

@@ -17,10 +17,14 @@ var (
 const promotionInterval = 8
 
 // Call is the state of one request with its retries. It is not safe for concurrent use. Each Wait method reports
-// whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline, or
-// the Backlog has dropped the request.
+// whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline,
+// the Backlog has dropped the request, or its Operation has expired.
 type Call struct {
 	budget *Budget
+	// operation may be nil. lastRetryTime is when the current try began, if isRetryOfShed.
+	operation     *Operation
+	lastRetryTime time.Duration
+	isRetryOfShed bool
 	// retryCount counts every retry, and backoffCount those that followed a backoff.
 	retryCount, backoffCount int
 	// isCharged means that the last try was a retry, and has not been refunded.
@@ -31,6 +35,12 @@ type Call struct {
 
 // NewCall returns the state of a request that has not been sent.
 func (b *Budget) NewCall() Call { return Call{budget: b} }
+
+// JoinOperation precedes the first try of a request that uses ctx. The request of a late Operation counts as shed.
+func (c *Call) JoinOperation(ctx context.Context) {
+	c.operation = GetOperation(ctx)
+	c.wasShed = c.operation.IsLate()
+}
 
 // WaitForAdmission precedes the first try of a request that begins an operation. While the errcode.Error.RetryDelay
 // of a shed request lasts, it sheds the request without a packet, and waits as WaitForRetry would after a refusal.
@@ -51,9 +61,22 @@ func (c *Call) WaitForFailover(ctx context.Context, deadline time.Duration) bool
 // WaitForRetry precedes any other retry, after a try that has failed with cause.
 func (c *Call) WaitForRetry(ctx context.Context, deadline time.Duration, cause error) bool {
 	if !errors.Is(cause, errcode.Overloaded) {
+		c.isRetryOfShed = false
 		c.sleepUntil(ctx, min(c.drawBackoffEnd(failureBackoff), deadline))
 		return c.WaitForFailover(ctx, deadline)
 	}
+	now := c.budget.scheduler.Now()
+	if c.isRetryOfShed {
+		c.operation.recordShedding(c.lastRetryTime, now)
+	}
+	c.operation.notifyObserver()
+	isAllowed := c.waitAfterRefusal(ctx, c.operation.limitDeadline(now, deadline), cause)
+	c.lastRetryTime, c.isRetryOfShed = c.budget.scheduler.Now(), true
+	c.operation.recordShedding(now, c.lastRetryTime)
+	return isAllowed
+}
+
+func (c *Call) waitAfterRefusal(ctx context.Context, deadline time.Duration, cause error) bool {
 	budget, isNew := c.budget, !c.wasShed
 	now, retryDelay := budget.scheduler.Now(), time.Duration(0)
 	if refusal, ok := errors.AsType[*errcode.Error](cause); ok {
@@ -85,10 +108,17 @@ func (c *Call) sleepUntil(ctx context.Context, end time.Duration) bool {
 	return remaining > 0 && sched.Sleep(ctx, c.budget.scheduler, remaining) == nil
 }
 
-// IsDemoted reports whether the next try goes behind new requests, unless it is a later step of an admitted operation.
+// IsDemoted reports whether the next try goes behind new requests, unless it is a later step of a prompt operation.
 // A request that was shed is late already, and would displace one that is not. Every promotionInterval-th retry
 // competes equally, so that a steady load of new requests starves none.
-func (c *Call) IsDemoted() bool { return c.wasShed && c.backoffCount%promotionInterval != 0 }
+func (c *Call) IsDemoted() bool {
+	return c.wasShed && (c.backoffCount == 0 || c.backoffCount%promotionInterval != 0)
+}
+
+// HasExpired reports whether err is a refusal after which the request's Operation allows no retry.
+func (c *Call) HasExpired(err error) bool {
+	return errors.Is(err, errcode.Overloaded) && c.operation.HasExpired()
+}
 
 // RecordSuccess reports an answer, which may be an error that no retry would change. It refunds the last retry: only
 // those that fail waste work, and a backlog would otherwise drain at a tenth of the rate of new requests.

@@ -58,11 +58,12 @@ type Limiter struct {
 	timeout   time.Duration
 	retries   *retry.Budget
 
-	mutex     sync.Mutex
-	limit     int
-	fastCount int
-	// An active operation in a backoff uses no resource of the cluster, and does not count against limit.
-	activeCounts, backoffCounts [kindCount]int
+	mutex        sync.Mutex
+	limit        int
+	fastCount    int
+	activeCounts [kindCount]int
+	// A put in a backoff uses no resource of the cluster, and does not count against limit.
+	refusedWriteCount int
 	// progressedAt is when an operation was last admitted or ended.
 	progressedAt time.Duration
 	// newestFirstUntil reverses the queue while operations time out from overload. In FIFO order all would be late.
@@ -101,6 +102,9 @@ func NewLimiter(scheduler sched.Scheduler, timeout time.Duration, retries *retry
 	}
 }
 
+// NewOperation returns the state of a read or a transaction that begins now, with the Limiter's timeout.
+func (l *Limiter) NewOperation() *retry.Operation { return retry.NewOperation(l.scheduler, l.timeout) }
+
 // Acquire waits for the Permit of a Read. It fails with ctx's error or with errcode.Overloaded.
 func (l *Limiter) Acquire(ctx context.Context) (*Permit, error) {
 	return l.waitForPermit(ctx, &Permit{limiter: l})
@@ -120,27 +124,32 @@ func (l *Limiter) ForceAcquire() *Permit {
 	return permit
 }
 
-// BeginBackoff records that an operation waits after a server's refusal, until the idempotent end is called. l may be
+// BeginWriteBackoff records that a put waits after a server's refusal, until the idempotent end is called. l may be
 // nil.
-func (l *Limiter) BeginBackoff(kind Kind) (end func()) {
+func (l *Limiter) BeginWriteBackoff() (end func()) {
 	if l == nil {
 		return func() {}
 	}
-	l.updateState(func(time.Duration) { l.backoffCounts[kind]++ })
-	return sync.OnceFunc(func() { l.updateState(func(time.Duration) { l.backoffCounts[kind]-- }) })
+	l.updateState(func(time.Duration) { l.refusedWriteCount++ })
+	return sync.OnceFunc(func() { l.updateState(func(time.Duration) { l.refusedWriteCount-- }) })
 }
 
-func (l *Limiter) countActive() (count int) {
-	for kind := range kindCount {
-		count += max(0, l.activeCounts[kind]-l.backoffCounts[kind])
+// ReleaseWhenShed stops counting the Permit once operation is shed or late. Such an operation uses only spare capacity
+// of the cluster, and must not hold back the client's new ones. Finish still adapts the limit.
+func (p *Permit) ReleaseWhenShed(operation *retry.Operation) {
+	if operation.SetShedObserver(p.Release); operation.IsLate() {
+		p.Release()
 	}
-	return count
+}
+
+func (l *Limiter) countActive() int {
+	return l.activeCounts[Read] + max(0, l.activeCounts[Write]-l.refusedWriteCount)
 }
 
 func (l *Limiter) countWaiting() int { return l.waiting[Read].Len() + l.waiting[Write].Len() }
 
 func (l *Limiter) hasCapacity(kind Kind) bool {
-	refusedCount := l.backoffCounts[Write]
+	refusedCount := l.refusedWriteCount
 	return l.countActive() < l.limit &&
 		(kind == Read || refusedCount == 0 || max(refusedCount, l.activeCounts[Write]) < maxRefusedWriteCount)
 }
@@ -209,13 +218,17 @@ func (l *Limiter) lowerLimit(isSevere bool) {
 
 func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
 	var err error
-	l.updateState(func(now time.Duration) { err = l.addPermit(permit, now) })
+	var start time.Duration
+	l.updateState(func(now time.Duration) { start, err = now, l.addPermit(permit, now) })
 	for err == nil && permit.granted != nil && !l.scheduler.Wait(ctx, permit.granted, reservationTimeout) {
 		l.updateState(func(now time.Duration) {
 			if err = l.checkWaiter(ctx, now-permit.startedAt); err != nil {
 				l.removePermit(permit)
 			}
 		})
+	}
+	if permit.granted != nil {
+		retry.GetOperation(ctx).RecordQueueing(l.scheduler.Now() - start)
 	}
 	if err = cmp.Or(err, permit.err); err != nil {
 		return nil, err

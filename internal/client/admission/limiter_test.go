@@ -194,7 +194,7 @@ func TestNewestOperationsStartFirstWhileOthersTimeOut(t *testing.T) {
 func TestRefusedWritesHoldBackWritesButNotReads(t *testing.T) {
 	runServer(t, time.Minute, func(t *testing.T, s *server) {
 		for range maxRefusedWriteCount {
-			time.AfterFunc(time.Second, s.BeginBackoff(Write))
+			time.AfterFunc(time.Second, s.BeginWriteBackoff())
 		}
 		s.requireQueueDelay(t, 0)
 		startedAt := time.Now()
@@ -204,10 +204,17 @@ func TestRefusedWritesHoldBackWritesButNotReads(t *testing.T) {
 	})
 }
 
-func TestRefusedReadDoesNotCountAgainstTheLimit(t *testing.T) {
+func TestShedOperationDoesNotCountAgainstTheLimit(t *testing.T) {
 	runServer(t, time.Minute, func(t *testing.T, s *server) {
-		s.fillMinimumLimit(t, s.Acquire)
-		defer s.BeginBackoff(Read)()
+		operation := s.NewOperation()
+		s.fillMinimumLimit(t, func(ctx context.Context) (*Permit, error) {
+			permit, err := s.Acquire(ctx)
+			permit.ReleaseWhenShed(operation)
+			return permit, err
+		})
+		call := s.retries.NewCall()
+		call.JoinOperation(retry.WithOperation(t.Context(), operation))
+		call.WaitForRetry(t.Context(), sched.System.Now()+time.Second, errcode.Overloaded)
 		s.requireQueueDelay(t, 0)
 	})
 }

@@ -50,6 +50,7 @@ func (l *Limiter) WaitForProcessor(ctx context.Context) error {
 		return nil
 	}
 	call, deadline := l.retries.NewCall(), l.scheduler.Now()+l.timeout
+	call.JoinOperation(ctx)
 	for isAllowed := call.WaitForAdmission(ctx, deadline); isAllowed; {
 		if isAllowed = call.WaitForRetry(ctx, deadline, errNoProcessor); isAllowed && l.admitToProcess(ctx, false) {
 			call.RecordSuccess()

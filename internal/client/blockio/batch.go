@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -13,6 +14,9 @@ import (
 
 // Upload issues the block IDs of one transaction. It is safe for concurrent use.
 type Upload struct {
+	// Operation, if it is set before the first put, is told of the bytes that have been stored.
+	Operation *retry.Operation
+
 	client      *Client
 	transaction block.TransactionID
 	leaseToken  []byte
@@ -40,7 +44,7 @@ func (c *Client) NewUpload(transaction block.TransactionID, leaseToken []byte) *
 // NewSibling returns the Upload of another transaction that commits together with u's.
 func (u *Upload) NewSibling(transaction block.TransactionID) *Upload {
 	sibling := u.client.NewUpload(transaction, u.leaseToken)
-	sibling.unconfirmed = u.unconfirmed
+	sibling.unconfirmed, sibling.Operation = u.unconfirmed, u.Operation
 	return sibling
 }
 

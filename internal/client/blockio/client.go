@@ -86,6 +86,8 @@ type Client struct {
 	// isForwarder is set in the Client of a Forwarder.
 	usesProxies, walksTrees, isForwarder bool
 	chooser                              proxyChooser
+	// observeTransitTime is nil except in a Forwarder.
+	observeTransitTime func(time.Duration)
 
 	window  *putWindow
 	retries *retry.Budget

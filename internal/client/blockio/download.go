@@ -82,6 +82,7 @@ func (d *download) startWorker(isPaid bool) {
 	tries := proxyTries{isDirect: d.workerCount > 1 || !d.suitsProxy()}
 	d.client.scheduler.Go(func() {
 		call := d.client.retries.NewCall()
+		call.JoinOperation(d.ctx)
 		if !isPaid {
 			call.WaitForFailover(d.ctx, d.getDeadline())
 		}
@@ -175,7 +176,9 @@ func (d *download) waitAfterRound(call *retry.Call) error {
 		return err
 	}
 	if cause := d.getLastError(); errors.Is(cause, errcode.Overloaded) {
-		call.WaitForRetry(d.gate.recordRefusal(d.ctx), d.getDeadline(), cause)
+		if !call.WaitForRetry(d.gate.recordRefusal(d.ctx), d.getDeadline(), cause) && call.HasExpired(cause) {
+			return cause
+		}
 	} else {
 		d.client.routes.startRefresh(d.selection.GetKey().Partition)
 		call.WaitForRetry(d.ctx, d.getDeadline(), cause)
@@ -261,8 +264,11 @@ func (d *download) requestBlock(
 	for search := (relaySearch{download: d, store: replica.Store}); ; {
 		request.AcceptsRelay, request.AvoidedRelay = search.acceptsTicket(), search.latestRelay
 		err = d.runRequest(replica.Address, func(ctx context.Context) (err error) {
-			ctx = rpc.WithPriority(ctx, priority)
+			ctx, sentAt := rpc.WithPriority(ctx, priority), d.client.scheduler.Now()
 			response, content, err = protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
+			if observe := d.client.observeTransitTime; observe != nil && err == nil {
+				observe(max(0, d.client.scheduler.Now()-sentAt-time.Duration(response.GetDiskMicroseconds())*time.Microsecond))
+			}
 			return err
 		})
 		if !request.AcceptsRelay || len(response.GetRelay().GetPath()) == 0 {

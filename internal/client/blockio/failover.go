@@ -13,7 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -217,7 +216,7 @@ func (f *failover) isFinal(failure putFailure) bool {
 func (f *failover) waitForRoute(ctx context.Context) error {
 	if f.isOverloaded() {
 		f.releasePermit()
-		defer f.client.limiter.BeginBackoff(admission.Write)()
+		defer f.client.limiter.BeginWriteBackoff()()
 	}
 	for ctx.Err() == nil {
 		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
@@ -267,6 +266,9 @@ func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) er
 		f.client.scheduler.Wait(ctx, refreshed, max(0, f.deadline-f.client.scheduler.Now()))
 	} else {
 		f.isRewritePaid = f.call.WaitForRetry(ctx, f.deadline, f.lastError)
+		if !f.isRewritePaid && f.call.HasExpired(f.lastError) {
+			return f.lastError
+		}
 	}
 	f.round++
 	f.failures = nil

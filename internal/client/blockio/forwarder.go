@@ -24,12 +24,15 @@ const maxForwardedTokenWait = 100 * time.Millisecond
 // Its requests have the origin and the priority of the context. It is safe for concurrent use.
 type Forwarder struct{ client *Client }
 
-// NewForwarder returns a Forwarder. It makes no request.
-func NewForwarder(scheduler sched.Scheduler, caller rpc.Caller, catalog *catalogclient.Client) *Forwarder {
+// NewForwarder returns a Forwarder. It makes no request. observeTransitTime receives the latency of each get that a
+// server has answered, without its time at the disk.
+func NewForwarder(
+	scheduler sched.Scheduler, caller rpc.Caller, catalog *catalogclient.Client, observeTransitTime func(time.Duration),
+) *Forwarder {
 	client := New(Options{
 		Scheduler: scheduler, Caller: caller, Catalog: catalog, NodeCacheSize: -1, Timeout: protocol.MaxProxyTimeout,
 	})
-	client.isForwarder = true
+	client.isForwarder, client.observeTransitTime = true, observeTransitTime
 	return &Forwarder{client}
 }
 

@@ -31,7 +31,7 @@ func (d *download) requestFromProxy(call *retry.Call, tries *proxyTries) (conten
 		d.recordContent()
 		return content, nil
 	case client.scheduler.Now() < d.getDeadline() && errors.Is(err, errcode.Overloaded):
-		// The backlog has dropped the download, or it was canceled.
+		// The backlog has dropped the download, its operation has expired, or it was canceled.
 		return nil, err
 	case client.scheduler.Now() < d.getDeadline() || errors.Is(err, errNoProxy):
 		return nil, d.ctx.Err()

@@ -103,7 +103,7 @@ func decodeFailures(route *protocol.Route, encoded []*protocol.MemberFailure) (f
 }
 
 // recordProxyFailure precedes the next try, which has new block IDs, because the members may have stored the batch. It
-// returns err if the backlog has dropped the put.
+// returns err if the backlog has dropped the put, or its operation has expired.
 func (f *failover) recordProxyFailure(ctx context.Context, err error) error {
 	if f.lastError = err; !f.isOverloaded() {
 		return nil

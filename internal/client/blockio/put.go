@@ -29,6 +29,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 		deadline:            now + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
 	}
+	state.call.JoinOperation(ctx)
 	defer state.releasePermit()
 	for {
 		batch, err := u.buildBatch(family, state.chooseRoute(), build)
@@ -74,6 +75,7 @@ func (c *Client) recordPut(batch *Batch) {
 	c.uploadedBytes.Add(uint64(batch.size))
 	c.recordTransfer(batch.size)
 	batch.upload.successTime.Store(int64(c.scheduler.Now()))
+	batch.upload.Operation.RecordProgress(int64(batch.size))
 	c.routes.addRoutes(batch.route)
 	c.recordMembers(batch.route, batch.size)
 	for _, written := range batch.nodes {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
-	"github.com/timbrel-animation/cowstore/internal/client/admission"
 )
 
 // Under overload, only the requests that accept the longest delay find room in a disk's queue, so that delay expresses
@@ -42,9 +41,8 @@ type Gate struct {
 	// closed ends when the Gate opens.
 	closed context.Context
 	cancel context.CancelFunc
-	// Either the first refusal or the first Open uses refusal. The former sets endBackoff.
-	refusal    sync.Once
-	endBackoff func()
+	// Either the first refusal or the first Open uses refusal.
+	refusal sync.Once
 }
 
 // NewGate returns a closed Gate. onRefusal is called at most once, when a download has been shed. The caller opens the
@@ -59,8 +57,7 @@ func (c *Client) NewGate(onRefusal func()) *Gate {
 func (g *Gate) Open() {
 	if g != nil {
 		g.cancel()
-		g.refusal.Do(func() { g.endBackoff = func() {} })
-		g.endBackoff()
+		g.refusal.Do(func() {})
 	}
 }
 
@@ -73,7 +70,6 @@ func (g *Gate) recordRefusal(ctx context.Context) context.Context {
 		return ctx
 	}
 	g.refusal.Do(func() {
-		g.endBackoff = g.client.limiter.BeginBackoff(admission.Read)
 		g.onRefusal()
 		g.client.loads.mutex.Lock()
 		defer g.client.loads.mutex.Unlock()

@@ -112,6 +112,7 @@ func (w *treeWalk) run(ctx context.Context, includesData bool) error {
 		})
 	}
 	call, startedAt := client.retries.NewCall(), client.scheduler.Now()
+	call.JoinOperation(ctx)
 	deadline := startedAt + client.timeout
 	for {
 		// Only a walk that was shed is repeated. The loads of single blocks handle any other failure.

@@ -157,9 +157,11 @@ type GetBlockResponse struct {
 	// If set, the client should ask the last server of its path. There is no payload.
 	Relay *RelayTicket `protobuf:"bytes,3,opt,name=relay,proto3" json:"relay,omitempty"`
 	// If not 0, a relay has declined the read, because it has this many unsent responses. There is no payload.
-	QueueLength   uint32 `protobuf:"varint,4,opt,name=queue_length,json=queueLength,proto3" json:"queue_length,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	QueueLength uint32 `protobuf:"varint,4,opt,name=queue_length,json=queueLength,proto3" json:"queue_length,omitempty"`
+	// How long the server took to read the block from its disk. Only a proxy is told.
+	DiskMicroseconds uint32 `protobuf:"varint,5,opt,name=disk_microseconds,json=diskMicroseconds,proto3" json:"disk_microseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetBlockResponse) Reset() {
@@ -216,6 +218,13 @@ func (x *GetBlockResponse) GetRelay() *RelayTicket {
 func (x *GetBlockResponse) GetQueueLength() uint32 {
 	if x != nil {
 		return x.QueueLength
+	}
+	return 0
+}
+
+func (x *GetBlockResponse) GetDiskMicroseconds() uint32 {
+	if x != nil {
+		return x.DiskMicroseconds
 	}
 	return 0
 }
@@ -556,12 +565,13 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\x12#\n" +
 	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\x12<\n" +
 	"\x1arefusal_delay_microseconds\x18\t \x01(\rR\x18refusalDelayMicroseconds\x12#\n" +
-	"\ravoided_relay\x18\f \x01(\tR\favoidedRelay\"\xbe\x01\n" +
+	"\ravoided_relay\x18\f \x01(\tR\favoidedRelay\"\xeb\x01\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x12+\n" +
 	"\x05relay\x18\x03 \x01(\v2\x15.cowstore.RelayTicketR\x05relay\x12!\n" +
-	"\fqueue_length\x18\x04 \x01(\rR\vqueueLengthB\v\n" +
+	"\fqueue_length\x18\x04 \x01(\rR\vqueueLength\x12+\n" +
+	"\x11disk_microseconds\x18\x05 \x01(\rR\x10diskMicrosecondsB\v\n" +
 	"\t_span_crc\"?\n" +
 	"\vRelayTicket\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\tR\x04path\x12\x1c\n" +

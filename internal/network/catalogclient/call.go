@@ -55,6 +55,7 @@ func (c *call) run(ctx context.Context) error {
 	if c.class == protocol.ForwardEssential {
 		ctx = rpc.WithPriority(ctx, flow.PriorityHigh)
 	}
+	c.budget.JoinOperation(ctx)
 	for firstStart := c.start; ; c.start = c.scheduler.Now() {
 		isAnswered, err := c.runUntil(ctx, c.start+c.timeout)
 		if isAnswered {
@@ -77,8 +78,8 @@ func (c *call) runUntil(ctx context.Context, deadline time.Duration) (isAnswered
 	}
 	for {
 		tryContext := ctx
-		// A commit that a proxy has shed is late too, and would displace one that is not.
-		if (beginsOperation || c.isMutation && c.wasProxied) && c.budget.IsDemoted() {
+		// A commit that is late would displace one that is not.
+		if c.budget.IsDemoted() && (beginsOperation || c.isMutation && c.GetProxy() != "") {
 			tryContext = rpc.WithPriority(ctx, flow.PriorityRetry)
 		}
 		if err = c.runTry(tryContext, deadline); isAnswer(err) {

@@ -21,9 +21,6 @@ import (
 // Costs are in bytes. Each block that a request names counts blockCost more than its length.
 const blockCost = 32 << 10
 
-// minReadCapacity is what a proxy without spare CPU time still runs at once: about a dozen reads.
-const minReadCapacity = 1 << 20
-
 // Nearly every put follows an admitted walk, and waits for disks. So their queue only bounds memory.
 var (
 	readQueueOptions = flow.Options{
@@ -35,10 +32,6 @@ var (
 		TargetDelay: 100 * time.Millisecond, MaxDelay: 500 * time.Millisecond,
 	}
 )
-
-type admissionQueue interface {
-	Acquire(context.Context, flow.Request) (*flow.Ticket, error)
-}
 
 // Options are the dependencies of a Service.
 type Options struct {
@@ -53,17 +46,18 @@ type Service struct {
 	scheduler sched.Scheduler
 	forwarder *blockio.Forwarder
 	nodes     *nodeCache
-	reads     *flow.ProcessorQueue
+	reads     *flow.Queue
 	puts      *flow.Queue
 }
 
 // New returns a Service. It makes no request.
 func New(options Options) *Service {
+	window := &readWindow{queue: flow.New(options.Scheduler, readQueueOptions)}
 	return &Service{
 		scheduler: options.Scheduler,
-		forwarder: blockio.NewForwarder(options.Scheduler, options.Caller, options.Catalog),
+		forwarder: blockio.NewForwarder(options.Scheduler, options.Caller, options.Catalog, window.recordTransitTime),
 		nodes:     newNodeCache(options.Scheduler),
-		reads:     flow.NewProcessorQueue(options.Scheduler, readQueueOptions, minReadCapacity),
+		reads:     window.queue,
 		puts:      flow.New(options.Scheduler, putQueueOptions),
 	}
 }
@@ -75,10 +69,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.ProxyPut, s.putBlocks)
 }
 
-// Run refreshes the routes and adapts the admission of reads until ctx ends.
-func (s *Service) Run(ctx context.Context) {
-	sched.RunAll(ctx, s.scheduler, s.forwarder.Run, s.reads.Run)
-}
+// Run refreshes the routes until ctx ends.
+func (s *Service) Run(ctx context.Context) { s.forwarder.Run(ctx) }
 
 // GetQueueStatistics describes the queues of reads and of puts. Their costs are in bytes.
 func (s *Service) GetQueueStatistics() map[string]flow.Statistics {
@@ -90,7 +82,7 @@ func (s *Service) ObserveHealth(health *protocol.ServerHealth) { s.forwarder.Obs
 
 // admitRequest returns the context of the calls on behalf of the caller. Unless it fails, the handler calls finish.
 func (s *Service) admitRequest(
-	ctx context.Context, queue admissionQueue, cost int, timeout int64,
+	ctx context.Context, queue *flow.Queue, cost int, timeout int64,
 ) (_ context.Context, finish func(), err error) {
 	peer, deadline := rpc.GetPeer(ctx), s.scheduler.Now()+min(time.Duration(timeout), protocol.MaxProxyTimeout)
 	ticket, err := queue.Acquire(ctx, flow.Request{
