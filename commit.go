@@ -237,11 +237,12 @@ func (t *Transaction) completeConflict(ctx context.Context, index int, current V
 
 func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitResult, error) {
 	encoded, err := t.flushOperations(ctx)
+	nodes := t.exportTreeNodes(ctx, encoded)
 	if t.stopExtendingTurns(); err != nil {
 		return nil, err
 	}
 	return t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		request.Operations = encoded
+		request.Operations, request.TreeNodes = encoded, nodes
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Commit, request)
 	})
 }

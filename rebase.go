@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -23,6 +24,8 @@ const (
 	turnExtensionInterval = protocol.TurnTimeout / 4
 	// maxExpiredTurnCount is the number of rebases longer than protocol.MaxTurnDuration after which a conflict is final.
 	maxExpiredTurnCount = 3
+	// maxExportingOperationCount keeps a commit with its tree nodes far below limits.MaxCommitSize.
+	maxExportingOperationCount = 8
 )
 
 // turnState describes the turns that a Commit takes among the writers of its files.
@@ -102,6 +105,21 @@ func (t *Transaction) stopExtendingTurns() {
 	}
 }
 
+// exportTreeNodes returns the nodes that save the next holders of the transaction's turn their reads. encoded has the
+// transaction's operations.
+func (t *Transaction) exportTreeNodes(ctx context.Context, encoded []*protocol.Operation) (nodes []*protocol.TreeNode) {
+	if t.turns.stopExtending == nil || t.lease.Level < feature.Level3 || len(encoded) > maxExportingOperationCount {
+		return nil
+	}
+	for index, operation := range t.operations {
+		if file := operation.file; file != nil && file.options.expectedVersion != 0 {
+			root := encoded[index].GetWrite().GetRoot()
+			nodes = append(nodes, t.client.blocks.ExportNodes(root, file.writer.ListWrittenLeaves(ctx))...)
+		}
+	}
+	return nodes
+}
+
 // rebaseFiles rebases every file that has one of the options kinds. The first request takes one turn for the paths of
 // all operations. A leader of v0.2.0 grants a turn for each request, so the sort keeps it free of deadlocks.
 func (t *Transaction) rebaseFiles(ctx context.Context, kinds optionKind) error {
@@ -137,9 +155,12 @@ func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, err
 func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []string) (bool, error) {
 	t := f.transaction
 	request := t.newTurnRequest(f.options.path, additionalPaths)
+	request.BlockIndexes = f.writer.ListWrittenLeaves(ctx)
 	current, err := pollForTurn(func() (*session.Pin, error) {
 		return t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {
-			return catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+			response, err := catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+			t.client.blocks.ImportNodes(response.GetTreeNodes())
+			return response, err
 		})
 	})
 	if errors.Is(err, errcode.NotFound) {

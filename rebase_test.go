@@ -170,3 +170,30 @@ func TestMergeDoesNotWaitForItsOwnTurn(t *testing.T) {
 		}
 	})
 }
+
+// Each writer's first attempt loses to the first commit, so that all of them take turns.
+func TestTurnsAfterTheFirstReadNoTreeNode(t *testing.T) {
+	const writerCount, blocksPerLeaf = 8, 64
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		expected := clienttest.GenerateBlocks(1, writerCount/2*blocksPerLeaf)
+		client.PutFile("/hot", expected)
+		var writers []*clienttest.Client
+		var transactions []*cowstore.Transaction
+		for index := range writerCount {
+			writer, patch, blockIndex := cluster.Dial(t), clienttest.GenerateBlocks(byte(2+index), 1), index*blocksPerLeaf/2
+			transaction, file := writer.BeginEdit("/hot", blockIndex, patch, cowstore.Rebase())
+			require.NoError(t, file.Flush())
+			copy(expected[blockIndex*len(patch):], patch)
+			writers, transactions = append(writers, writer), append(transactions, transaction)
+		}
+		client.CommitEdit("/hot", 1, patchA)
+		copy(expected[len(patchA):], patchA)
+
+		for index, transaction := range transactions {
+			downloadedBytes := writers[index].Statistics().DownloadedBytes
+			require.NoError(t, getError(transaction.Commit(t.Context())))
+			require.Equal(t, index == 0, writers[index].Statistics().DownloadedBytes > downloadedBytes, "index=%d", index)
+		}
+		client.RequireContent("/hot", expected)
+	})
+}

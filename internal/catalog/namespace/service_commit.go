@@ -25,6 +25,7 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 		done := s.options.GateCommit(ctx, request)
 		defer func() { done(result) }()
 	}
+	request.TreeNodes = nil
 	omittedCount, err := s.prepareRestores(ctx, request)
 	if err != nil {
 		return nil, err

@@ -95,14 +95,14 @@ func (a *admission) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Ha
 }
 
 func (a *admission) admitCommit(ctx context.Context, request flow.Request, body []byte) (*flow.Ticket, error) {
-	cost, transaction := summarizeCommit(body)
+	cost, loggedCost, transaction := summarizeCommit(body)
 	if request.Cost = cost; cost > maxSmallCommitCost {
 		request.Priority = flow.PriorityNormal
 	}
 	if a.holdsTurn(ctx, transaction) {
-		request.Priority = flow.PriorityHigh
+		request.Cost, request.Priority = loggedCost, flow.PriorityHigh
 	}
-	if cost <= maxSmallCommitCost {
+	if request.Cost <= maxSmallCommitCost {
 		return a.commits.Acquire(ctx, request)
 	}
 	// The wait, and the commit's own latency, must not hold a credit that small commits could use.

@@ -123,13 +123,13 @@ func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {
 
 func TestSummarizeCommit(t *testing.T) {
 	body := encodeCommit(t, 1<<40, "/a", 300)
-	cost, transaction := summarizeCommit(body)
+	cost, _, transaction := summarizeCommit(body)
 	require.EqualValues(t, 300, cost)
 	require.EqualValues(t, 1<<40, transaction)
 	for size := range body {
-		cost, _ := summarizeCommit(body[:size])
+		cost, _, _ := summarizeCommit(body[:size])
 		require.Positive(t, cost)
 	}
-	cost, _ = summarizeCommit(encodeCommit(t, 1, string(make([]byte, 100*bytesPerCost)), 1))
+	cost, _, _ = summarizeCommit(encodeCommit(t, 1, string(make([]byte, 100*bytesPerCost)), 1))
 	require.EqualValues(t, 101, cost)
 }

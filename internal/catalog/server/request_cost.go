@@ -20,6 +20,7 @@ const (
 const (
 	attemptField     protowire.Number = 1
 	operationsField  protowire.Number = 3
+	treeNodesField   protowire.Number = 20
 	transactionField protowire.Number = 1
 )
 
@@ -34,13 +35,16 @@ func estimateReadCost(method *rpc.Descriptor, body []byte) int64 {
 }
 
 // summarizeCommit reads an encoded protocol.CommitRequest without allocating, so that a waiting commit takes no more
-// memory than its encoding. It ignores malformed input, which the handler refuses.
-func summarizeCommit(body []byte) (cost int64, transaction uint64) {
+// memory than its encoding. It ignores malformed input, which the handler refuses. loggedCost omits the tree nodes.
+func summarizeCommit(body []byte) (cost, loggedCost int64, transaction uint64) {
 	var operationCount int64
+	loggedSize := len(body)
 	for number, value := range scanFields(body) {
 		switch number {
 		case operationsField:
 			operationCount++
+		case treeNodesField:
+			loggedSize -= len(value)
 		case attemptField:
 			attempt, _ := protowire.ConsumeBytes(value)
 			for number, value := range scanFields(attempt) {
@@ -50,7 +54,8 @@ func summarizeCommit(body []byte) (cost int64, transaction uint64) {
 			}
 		}
 	}
-	return max(operationCount, estimateSizeCost(body)), transaction
+	return max(operationCount, estimateSizeCost(body)), max(operationCount, estimateSizeCost(body[:loggedSize])),
+		transaction
 }
 
 // scanFields yields each field's number and its encoding after the tag, up to the first malformed one.

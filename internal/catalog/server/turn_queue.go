@@ -6,11 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -40,6 +42,9 @@ type TurnQueue struct {
 
 	scheduler      sched.Scheduler
 	authorizeWrite func(ctx context.Context, path string) error
+	// logicalClock orders the arrivals of requests and the proposals of commits.
+	logicalClock atomic.Uint64
+	nodes        *turnNodeCache
 
 	mutex sync.Mutex
 	// tickets has a queue for each expanded path. A ticket has the turn once it is the first in all of its queues.
@@ -74,6 +79,9 @@ type ticket struct {
 	paths    []string
 	granted  sched.Signal
 	released sched.Signal
+	// loggedAt is the logicalClock before the proposal of the holder's commit, once that has a result. A grant copies
+	// it to the next ticket's predecessorLoggedAt.
+	loggedAt, predecessorLoggedAt atomic.Uint64
 
 	// TurnQueue.mutex guards the remaining fields.
 	writer writer
@@ -96,7 +104,7 @@ func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Con
 		ExpandPath:    func(path string) string { return path },
 		GetVersion:    func(string) uint64 { return 0 },
 		parkedTickets: map[writer]*parkedTicket{},
-		scheduler:     scheduler, authorizeWrite: authorizeWrite,
+		scheduler:     scheduler, authorizeWrite: authorizeWrite, nodes: newTurnNodeCache(),
 		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{}, refusals: map[writer]*refusedAttempt{},
 	}
 }
@@ -111,14 +119,21 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 			q.extendTurn(caller)
 			return &protocol.LookupResponse{}, nil
 		}
+		arrivedAt := q.logicalClock.Add(1)
 		turn, err := q.acquireWriterTurn(ctx, request, caller)
 		if err != nil {
 			return nil, err
+		}
+		if turn.predecessorLoggedAt.Load() > arrivedAt {
+			ctx = state.SkipReadBarrier(ctx)
 		}
 		current, err := lookup(ctx, &protocol.LookupRequest{Path: request.Path})
 		// The writer of a deleted file still commits, to learn its conflict.
 		if err != nil && !errors.Is(err, errcode.NotFound) {
 			q.releaseTicket(turn)
+		}
+		if current.GetFile().GetRoot() != nil {
+			current.TreeNodes = q.nodes.collectNodes(current.File.Root, request.BlockIndexes)
 		}
 		return current, err
 	})
@@ -180,7 +195,14 @@ func (q *TurnQueue) acquireWriterTurn(
 // end in a conflict. The returned function takes the result, or nil, and ends the turn.
 func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) func(*protocol.CommitResult) {
 	if held := q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}); held != nil {
-		return func(result *protocol.CommitResult) { q.finishAttempt(held, request, result) }
+		q.nodes.addNodes(request.TreeNodes)
+		proposedAt := q.logicalClock.Add(1)
+		return func(result *protocol.CommitResult) {
+			if result != nil {
+				held.loggedAt.Store(proposedAt)
+			}
+			q.finishAttempt(held, request, result)
+		}
 	}
 	var paths []string
 	var contended []*protocol.Operation

@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -198,3 +199,42 @@ func TestPollingWritersKeepTheirOrderWhileTheQueueAdvances(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded, "a queue that stands still ends in the timeout")
 	})
 }
+
+func TestTurnSkipsTheReadBarrierOnlyAfterALaterLoggedCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		network, mux, skips := rpctest.NewNetwork(), &rpc.Mux{}, make(chan bool, 1)
+		queue.RegisterHandlers(mux, func(ctx context.Context, _ *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			skips <- state.IsReadBarrierSkipped(ctx)
+			return nil, nil
+		})
+		network.Attach("catalog", mux)
+		peer := rpc.Peer{Name: "artist"}
+		startWaiting := func(transaction uint64) {
+			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction}
+			go func() {
+				assert.NoError(t, getError(protocol.WaitForTurn.Call(t.Context(), network.NewCaller(peer), "catalog", request)))
+			}()
+			synctest.Wait()
+		}
+		proposeCommit := func(transaction uint64) func(*protocol.CommitResult) {
+			return queue.GateCommit(rpc.WithPeer(t.Context(), peer),
+				&protocol.CommitRequest{Attempt: &protocol.Attempt{Transaction: transaction}})
+		}
+		startWaiting(1)
+		require.False(t, <-skips)
+		finish := proposeCommit(1)
+		for transaction := range uint64(3) {
+			startWaiting(2 + transaction)
+		}
+		finish(&protocol.CommitResult{})
+		require.False(t, <-skips, "the request arrived after the proposal")
+		proposeCommit(2)(&protocol.CommitResult{})
+		require.True(t, <-skips)
+		proposeCommit(3)(nil)
+		require.False(t, <-skips, "the replica may have lost its leadership")
+		proposeCommit(4)(nil)
+	})
+}
+
+func getError[Result any](_ Result, err error) error { return err }

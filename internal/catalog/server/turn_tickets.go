@@ -158,6 +158,7 @@ func (q *TurnQueue) releaseTicket(released *ticket) {
 		q.tickets[path] = remaining
 		if next := remaining[0]; index == 0 {
 			if next.blockedPathCount--; next.blockedPathCount == 0 {
+				next.predecessorLoggedAt.Store(released.loggedAt.Load())
 				next.granted.Notify()
 			}
 		}

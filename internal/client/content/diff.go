@@ -16,7 +16,7 @@ const maxComparedBytes = 32 << 20
 // comparison finds the blocks in which two files differ.
 type comparison struct {
 	left, right *Reader
-	// isRelevant selects the blocks to compare.
+	// isRelevant selects the blocks to compare. It accepts any extent that contains one which it accepts.
 	isRelevant func(Extent) bool
 	yield      func(Extent, error) bool
 }
@@ -50,18 +50,15 @@ func (r *Reader) listDifferences(
 func (c *comparison) compareSlots(ctx context.Context, end int64) bool {
 	var batch []tree.Difference
 	batchLength := 1
-	for difference, err := range tree.Diff(ctx, c.left.tree, c.right.tree, 0) {
+	isSelected := func(startIndex, endIndex uint64) bool {
+		extent := newExtent(c.left.tree.GetOffset(startIndex), min(c.left.tree.GetOffset(endIndex), end))
+		return extent.Length > 0 && c.isRelevant(extent)
+	}
+	for difference, err := range tree.DiffSelected(ctx, c.left.tree, c.right.tree, isSelected) {
 		if err != nil {
 			return c.yield(Extent{}, err)
 		}
-		extent := c.getExtent(difference.Index, end)
-		if extent.Length <= 0 {
-			break
-		}
-		if c.isRelevant(extent) {
-			batch = append(batch, difference)
-		}
-		if len(batch) == batchLength {
+		if batch = append(batch, difference); len(batch) == batchLength {
 			if !c.compareBatch(ctx, batch, end) {
 				return false
 			}

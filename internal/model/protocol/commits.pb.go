@@ -758,6 +758,8 @@ type CommitRequest struct {
 	Operations             []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
 	// The leader refuses the commit if another lease locks one of these. They are not logged.
 	UnlockedNames []*DirectoryName `protobuf:"bytes,8,rep,name=unlocked_names,json=unlockedNames,proto3" json:"unlocked_names,omitempty"`
+	// From the holder of a turn, at feature level 3: its new tree nodes, for the next holders. They are not logged.
+	TreeNodes     []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +818,13 @@ func (x *CommitRequest) GetOperations() []*Operation {
 func (x *CommitRequest) GetUnlockedNames() []*DirectoryName {
 	if x != nil {
 		return x.UnlockedNames
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetTreeNodes() []*TreeNode {
+	if x != nil {
+		return x.TreeNodes
 	}
 	return nil
 }
@@ -1251,14 +1260,16 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\aAttempt\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12'\n" +
-	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xea\x01\n" +
+	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\x9d\x02\n" +
 	"\rCommitRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x127\n" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x13.cowstore.OperationR\n" +
 	"operations\x12>\n" +
-	"\x0eunlocked_names\x18\b \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\"\x95\x02\n" +
+	"\x0eunlocked_names\x18\b \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\x121\n" +
+	"\n" +
+	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\"\x95\x02\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
@@ -1323,8 +1334,9 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*Root)(nil),                      // 18: cowstore.Root
 	(*LockSet)(nil),                   // 19: cowstore.LockSet
 	(*DirectoryName)(nil),             // 20: cowstore.DirectoryName
-	(*Error)(nil),                     // 21: cowstore.Error
-	(*FileInfo)(nil),                  // 22: cowstore.FileInfo
+	(*TreeNode)(nil),                  // 21: cowstore.TreeNode
+	(*Error)(nil),                     // 22: cowstore.Error
+	(*FileInfo)(nil),                  // 23: cowstore.FileInfo
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1343,17 +1355,18 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	9,  // 13: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
 	2,  // 14: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
 	20, // 15: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
-	21, // 16: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	22, // 17: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	22, // 18: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	9,  // 19: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 20: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 21: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	21, // 16: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
+	22, // 17: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	23, // 18: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	23, // 19: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	9,  // 20: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 21: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	9,  // 22: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }

@@ -732,6 +732,20 @@ func (m *CommitRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.TreeNodes) > 0 {
+		for iNdEx := len(m.TreeNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.TreeNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xa2
+		}
+	}
 	if len(m.UnlockedNames) > 0 {
 		for iNdEx := len(m.UnlockedNames) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.UnlockedNames[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1434,6 +1448,12 @@ func (m *CommitRequest) SizeVT() (n int) {
 		for _, e := range m.UnlockedNames {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.TreeNodes) > 0 {
+		for _, e := range m.TreeNodes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
 	n += len(m.unknownFields)
@@ -3253,6 +3273,40 @@ func (m *CommitRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnlockedNames = append(m.UnlockedNames, &DirectoryName{})
 			if err := m.UnlockedNames[len(m.UnlockedNames)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TreeNodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TreeNodes = append(m.TreeNodes, &TreeNode{})
+			if err := m.TreeNodes[len(m.TreeNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

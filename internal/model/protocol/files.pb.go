@@ -482,8 +482,10 @@ type LookupResponse struct {
 	// No version in the cluster is higher, and every later commit gets a higher one.
 	LatestVersion uint64 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	// The log index of the state that was read. Set for a locked name only.
-	Revision      uint64        `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
-	LastRename    *RenameRecord `protobuf:"bytes,11,opt,name=last_rename,json=lastRename,proto3" json:"last_rename,omitempty"`
+	Revision   uint64        `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastRename *RenameRecord `protobuf:"bytes,11,opt,name=last_rename,json=lastRename,proto3" json:"last_rename,omitempty"`
+	// Set by WaitForTurn: the nodes above the request's block_indexes that earlier holders of the turn have sent.
+	TreeNodes     []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -542,6 +544,13 @@ func (x *LookupResponse) GetRevision() uint64 {
 func (x *LookupResponse) GetLastRename() *RenameRecord {
 	if x != nil {
 		return x.LastRename
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetTreeNodes() []*TreeNode {
+	if x != nil {
+		return x.TreeNodes
 	}
 	return nil
 }
@@ -753,7 +762,9 @@ type WaitForTurnRequest struct {
 	AdditionalPaths []string `protobuf:"bytes,3,rep,name=additional_paths,json=additionalPaths,proto3" json:"additional_paths,omitempty"`
 	// Nanoseconds. If the request has advanced in the queue within that time, but has no turn, it fails as locked. Its
 	// repetition within 2 s keeps its position. A leader of v0.3.0 ignores it.
-	PollInterval  int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	PollInterval int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	// A block in each leaf of the file that the transaction changes.
+	BlockIndexes  []uint64 `protobuf:"varint,5,rep,packed,name=block_indexes,json=blockIndexes,proto3" json:"block_indexes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -816,6 +827,74 @@ func (x *WaitForTurnRequest) GetPollInterval() int64 {
 	return 0
 }
 
+func (x *WaitForTurnRequest) GetBlockIndexes() []uint64 {
+	if x != nil {
+		return x.BlockIndexes
+	}
+	return nil
+}
+
+// TreeNode is a copy of a stored tree node. It only saves its recipient a read, which checks it against the pointer.
+type TreeNode struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Family        uint64                 `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
+	Pointer       []byte                 `protobuf:"bytes,2,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	Content       []byte                 `protobuf:"bytes,3,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TreeNode) Reset() {
+	*x = TreeNode{}
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TreeNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TreeNode) ProtoMessage() {}
+
+func (x *TreeNode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TreeNode.ProtoReflect.Descriptor instead.
+func (*TreeNode) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TreeNode) GetFamily() uint64 {
+	if x != nil {
+		return x.Family
+	}
+	return 0
+}
+
+func (x *TreeNode) GetPointer() []byte {
+	if x != nil {
+		return x.Pointer
+	}
+	return nil
+}
+
+func (x *TreeNode) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
@@ -860,14 +939,16 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x14includes_last_rename\x18\n" +
 	" \x01(\bR\x12includesLastRename\x121\n" +
 	"\n" +
-	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\"\xb4\x01\n" +
+	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\"\xe7\x01\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x1a\n" +
 	"\brevision\x18\n" +
 	" \x01(\x04R\brevision\x127\n" +
 	"\vlast_rename\x18\v \x01(\v2\x16.cowstore.RenameRecordR\n" +
-	"lastRename\"W\n" +
+	"lastRename\x121\n" +
+	"\n" +
+	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\"W\n" +
 	"\fRenameRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfterJ\x04\b\x02\x10\x03\"\xb8\x01\n" +
@@ -882,12 +963,17 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x9a\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xbf\x01\n" +
 	"\x12WaitForTurnRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12)\n" +
 	"\x10additional_paths\x18\x03 \x03(\tR\x0fadditionalPaths\x12#\n" +
-	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval*N\n" +
+	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\x12#\n" +
+	"\rblock_indexes\x18\x05 \x03(\x04R\fblockIndexes\"V\n" +
+	"\bTreeNode\x12\x16\n" +
+	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
+	"\apointer\x18\x02 \x01(\fR\apointer\x12\x18\n" +
+	"\acontent\x18\x03 \x01(\fR\acontent*N\n" +
 	"\bFileType\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x00\x12\x17\n" +
 	"\x13FILE_TYPE_DIRECTORY\x10\x01\x12\x15\n" +
@@ -906,7 +992,7 @@ func file_internal_model_protocol_files_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_model_protocol_files_proto_goTypes = []any{
 	(FileType)(0),              // 0: cowstore.FileType
 	(*FileInfo)(nil),           // 1: cowstore.FileInfo
@@ -918,22 +1004,24 @@ var file_internal_model_protocol_files_proto_goTypes = []any{
 	(*ListRequest)(nil),        // 7: cowstore.ListRequest
 	(*ListResponse)(nil),       // 8: cowstore.ListResponse
 	(*WaitForTurnRequest)(nil), // 9: cowstore.WaitForTurnRequest
-	(*Root)(nil),               // 10: cowstore.Root
+	(*TreeNode)(nil),           // 10: cowstore.TreeNode
+	(*Root)(nil),               // 11: cowstore.Root
 }
 var file_internal_model_protocol_files_proto_depIdxs = []int32{
 	0,  // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
-	10, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
+	11, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
 	3,  // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
 	2,  // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
 	1,  // 4: cowstore.LookupRequest.moved_file:type_name -> cowstore.FileInfo
 	1,  // 5: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
 	6,  // 6: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
-	1,  // 7: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	10, // 7: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
+	1,  // 8: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
@@ -949,7 +1037,7 @@ func file_internal_model_protocol_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_files_proto_rawDesc), len(file_internal_model_protocol_files_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

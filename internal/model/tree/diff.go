@@ -18,13 +18,21 @@ type Difference struct {
 // Diff yields the differences from index first on, in order. It loads no subtree that the trees share, so its cost is
 // proportional to what changed. An error ends the sequence.
 func Diff(ctx context.Context, oldTree, newTree Tree, first uint64) iter.Seq2[Difference, error] {
+	return DiffSelected(ctx, oldTree, newTree, func(_, end uint64) bool { return end > first })
+}
+
+// DiffSelected is Diff for the slots and subtrees whose block indexes [start, end) isSelected accepts. It loads no
+// other subtree.
+func DiffSelected(
+	ctx context.Context, oldTree, newTree Tree, isSelected func(start, end uint64) bool,
+) iter.Seq2[Difference, error] {
 	return func(yield func(Difference, error) bool) {
 		if oldTree.Fanout != newTree.Fanout {
 			yield(Difference{}, errcode.InvalidArgument.Errorf(
 				"cannot compare a tree of fanout=%d with one of fanout=%d", oldTree.Fanout, newTree.Fanout))
 			return
 		}
-		c := comparison{oldTree, newTree, first, max(oldTree.BlockCount(), newTree.BlockCount()), yield}
+		c := comparison{oldTree, newTree, isSelected, max(oldTree.BlockCount(), newTree.BlockCount()), yield}
 		c.compareSubtrees(ctx, oldTree.getTop(), newTree.getTop(), max(oldTree.Height(), newTree.Height(), 1), 0)
 	}
 }
@@ -44,13 +52,15 @@ func (t Tree) Entries(ctx context.Context, first uint64) iter.Seq2[Entry, error]
 
 type comparison struct {
 	oldTree, newTree Tree
-	first, end       uint64
+	isSelected       func(start, end uint64) bool
+	end              uint64
 	yield            func(Difference, error) bool
 }
 
 // compareSubtrees compares the subtrees whose first block index is start. It returns false once the sequence has ended.
 func (c *comparison) compareSubtrees(ctx context.Context, oldSide, newSide subtree, level int, start uint64) bool {
-	if oldSide.pointer == newSide.pointer || start >= c.end || start+c.oldTree.computeSpan(level) <= c.first {
+	if oldSide.pointer == newSide.pointer || start >= c.end ||
+		!c.isSelected(start, min(start+c.oldTree.computeSpan(level), c.end)) {
 		return true
 	}
 	oldBranch, err := c.oldTree.loadBranch(ctx, oldSide, level)
@@ -76,9 +86,10 @@ func (c *comparison) compareSubtrees(ctx context.Context, oldSide, newSide subtr
 
 func (c *comparison) compareLeaves(oldLeaf, newLeaf Node, start uint64) bool {
 	end := min(c.end, start+uint64(max(oldLeaf.Len(), newLeaf.Len())))
-	for index := max(start, c.first); index < end; index++ {
+	for index := start; index < end; index++ {
 		slot := int(index - start)
-		if !oldLeaf.HasSameSlot(newLeaf, slot) && !c.yield(Difference{index, oldLeaf.Slot(slot), newLeaf.Slot(slot)}, nil) {
+		if !oldLeaf.HasSameSlot(newLeaf, slot) && c.isSelected(index, index+1) &&
+			!c.yield(Difference{index, oldLeaf.Slot(slot), newLeaf.Slot(slot)}, nil) {
 			return false
 		}
 	}
