@@ -66,4 +66,18 @@ The test now puts a hole, which uploads nothing, and passes 3 of 3 with that del
 ## A status that was read before a renewal
 
 `TestRollingUpgradeUnderLoad` failed once in six full runs: `upgrade finalize` had just named the old client's release, and `upgrade status` then listed both of that client's leases as unknown. A leader learns a release
-for each lease, from its next renewal. So the named lease had ended, or the leader had changed again; the log does not tell which. The test now waits for that renewal, as the guide tells operators to.
+for each lease, from its next renewal. The failing run's log showed a second election, of unknown cause, so the status came from a leader that had seen no renewal yet. The failure was not reproduced.
+The test now waits for that renewal, as the guide tells operators to.
+
+## Second reading of six changed tests
+
+A reader who wrote none of these changes asked of each whether it is as strict as before.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The upgrade test waits for a renewal | The old assertion was wrong, but 3 minutes would have hidden a client that skips 25 renewals | 10 s, counted from the last change of leader |
+| The test of an unknown outcome puts a hole | As strict for its subject: the commit is sent and unanswered, and `resolve` must agree with the readers. It compares the same bytes, though zeros show no lost block; the fault tests cover that | unchanged |
+| A proxy that is cut off from the catalog may delay a commit by 8 s, not 5 | Weaker. In 300 runs in virtual time the delay is 6.21 s: the proxy's one try lasts until its connection times out, since no replica can tell it of another leader. Giving up between tries after 3 s of silence changed nothing, for that reason. The manual said "about a second" | 6.5 s, and the manual says so. **5 s is not restored:** the proxy would have to cancel a try while no replica answers its probes |
+| The overload test ignores its first 1.5 s | Weaker than needed. The original workload still has 4,640 timely commits in its first 2 s, against 4,000 required. Only its bound of 800 commits in progress fails, at 2,046, because the initial window is 2,048 [by design](credit-windows.md) | The original throughput in both halves of the run; at most the initial window from the start, and 800 after 1.5 s |
+| The simulated operator always forces | As strict as v0.3.0, where each removal had that effect, but the default path, with its waits for pings, never ran in the simulation | It forces only after an unforced request has failed. 20 seeds pass. The oracle still excuses a read that an unforced removal made fail |
+| History runs set `retained_quota_factor` out of reach | As strict as before: any refusal that current versions do not explain is still a violation. Allowing those that name the setting would be weaker. The limit itself is checked only by `retained_bytes_test.go` and the CLI's test, without faults | unchanged |

@@ -52,3 +52,17 @@ hears level 1 from a catalog ignores its map, and logs the command.
 ## Measured
 
 Three small replicas migrate in under 0.1 s, on a shared 32-core VM. A large state is copied once for each further replica; that was not timed.
+
+## The last writers
+
+The stores still wrote plain records and ungrouped sweep states until a heartbeat raised their level. Three ways to drop that:
+
+| option | judgement |
+| --- | --- |
+| Raise the store's format version when it is opened | A block server that is started beside an unmigrated catalog would change its disks, and v0.1.0 could no longer open them |
+| Refuse writes until the first heartbeat | Recovery and compaction write before it |
+| **Raise it before the first new segment** | Chosen. A sweep state without skipped families has the same bytes at both levels, and any other follows a migrated catalog's plan |
+
+Removing them showed that most of the store's unit tests had run at level 1, and so with plain records only. It also showed that the leader screened large commits as
+at level 2 whatever the cluster's level, a remnant of screening level 1 by the rules of level 2. The catalog's commands still branch on level 1, because the migration
+and a restore apply its log entries. `TestOnlyReadersDistinguishFeatureLevel1` keeps such checks out of every other file.

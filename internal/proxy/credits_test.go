@@ -24,9 +24,10 @@ import (
 func TestSaturatedClusterKeepsItsThroughputAndLatency(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		const capacity, overloadFactor, seconds, clientCount = 2500, 4, 4, 500
-		var runningCount, maxRunningCount int
+		var runningCount, maxRunningCount, maxSettledRunningCount int
 		var busyUntil time.Duration
-		settleTime := time.Now().Add(1500 * time.Millisecond)
+		origin := time.Now()
+		settleTime := origin.Add(1500 * time.Millisecond)
 		c.serveCommit = func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error) {
 			var delay time.Duration
 			c.update(func() {
@@ -34,8 +35,9 @@ func TestSaturatedClusterKeepsItsThroughputAndLatency(t *testing.T) {
 					busyUntil = now
 				}
 				runningCount++
+				maxRunningCount = max(maxRunningCount, runningCount)
 				if busyUntil += time.Second / capacity; time.Now().After(settleTime) {
-					maxRunningCount = max(maxRunningCount, runningCount)
+					maxSettledRunningCount = max(maxSettledRunningCount, runningCount)
 				}
 				delay = busyUntil - sched.System.Now()
 			})
@@ -49,22 +51,23 @@ func TestSaturatedClusterKeepsItsThroughputAndLatency(t *testing.T) {
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 		defer cancel()
-		var timelyCount atomic.Int64
+		var timelyCounts [seconds/2 + 1]atomic.Int64 // By the start time, in periods of 2 s.
 		var calls sync.WaitGroup
 		for index := 0; ctx.Err() == nil; index++ {
 			calls.Go(func() {
 				start := time.Now()
 				_, err := catalogclient.CallMutation(c.t.Context(), clients[index%clientCount], protocol.Commit,
 					&protocol.CommitRequest{})
-				if err == nil && start.After(settleTime) && time.Since(start) < 500*time.Millisecond {
-					timelyCount.Add(1)
+				if err == nil && time.Since(start) < 500*time.Millisecond {
+					timelyCounts[start.Sub(origin)/(2*time.Second)].Add(1)
 				}
 			})
 			time.Sleep(time.Second / capacity / overloadFactor)
 		}
 		calls.Wait()
-		require.Greater(t, timelyCount.Load(), int64(capacity*(seconds-1.5)*0.8))
-		require.Less(t, maxRunningCount, 800)
+		require.Greater(t, min(timelyCounts[0].Load(), timelyCounts[1].Load()), int64(2*capacity*0.8))
+		require.LessOrEqual(t, maxRunningCount, 2048, "the initial window")
+		require.Less(t, maxSettledRunningCount, 800)
 	})
 }
 

@@ -186,7 +186,7 @@ func TestClientLeavesAProxyThatFails(t *testing.T) {
 			c.cutLinks(func(source, destination string) bool {
 				return source == proxyAddress && strings.HasPrefix(destination, "catalog")
 			})
-		}, 8 * time.Second},
+		}, 6500 * time.Millisecond}, // The commit waits for the timeout of the proxy's connection to the leader.
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *cluster) {

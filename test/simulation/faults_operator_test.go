@@ -44,9 +44,14 @@ func repeatCommand[Request, Response any](s *simulation, method rpc.Method[Reque
 	}
 }
 
+// setServerState forces the change only after an unforced request has failed.
 func (f *fault) setServerState(server *blockServer, state protocol.ServerState) {
-	repeatCommand(f.simulation, protocol.SetServerState,
-		&protocol.SetServerStateRequest{Name: server.name, State: state, Force: true})
+	request := &protocol.SetServerStateRequest{Name: server.name, State: state}
+	if _, err := catalogclient.Call(context.Background(), f.operator, protocol.SetServerState, request); err == nil {
+		return
+	}
+	request.Force = true
+	repeatCommand(f.simulation, protocol.SetServerState, request)
 }
 
 // retireServer drains a server, while other faults may affect it. If the server is removed and becomes empty, it is

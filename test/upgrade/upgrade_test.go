@@ -8,8 +8,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const unfinalizedAlert = "upgrade_not_finalized"
@@ -35,9 +38,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.restartNodes(current, leader)
 	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.3.0")
 	// The lease that the refusal named may have ended, and the release of another is unknown until its next renewal.
-	f.waitUntil("the status has the old client's release", func() bool {
-		return slices.Contains(f.requireLevel(2).Clients, struct{ Name, Release string }{"old-client", previousName})
-	})
+	f.waitForClientRelease("old-client", previousName)
 
 	proxyHost := fmt.Sprintf("127.68.%d.%d", os.Getpid()>>8&0xff, os.Getpid()&0xff)
 	f.runCommands(current, fmt.Sprintf("init proxy p1 --dir . --address %s:7420 --metrics-address %[1]s:0", proxyHost))
@@ -61,6 +62,22 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	}
 	stopCurrentLoad()
 	f.runCommands(current, "verify --data")
+}
+
+// waitForClientRelease requires that `upgrade status` names the release of user once a replica has led for 10 s.
+func (f *fixture) waitForClientRelease(user, releaseName string) {
+	const renewalTimeout = 10 * time.Second
+	var leader string
+	var leaderChangeTime, lastMissTime time.Time
+	f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool {
+		// The leader is read after each miss, so that an election during that request restarts the timeout too.
+		if status.Leader != leader || leader == "" {
+			leader, leaderChangeTime = status.Leader, time.Now()
+		}
+		require.Less(f.t, lastMissTime.Sub(leaderChangeTime), renewalTimeout, "leader=%s user=%s", leader, user)
+		lastMissTime = time.Now()
+		return slices.Contains(f.requireLevel(2).Clients, struct{ Name, Release string }{user, releaseName})
+	})
 }
 
 func TestGoingBackUnderLoad(t *testing.T) {
