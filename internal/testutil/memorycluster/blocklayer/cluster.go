@@ -51,6 +51,8 @@ type Cluster struct {
 	Logger    *slog.Logger
 	Network   *rpctest.Network
 	Servers   []*Server
+	// WritableCount, if not 0, is the size of the random sample that GetWritablePartitions returns.
+	WritableCount int
 
 	options     Options
 	interceptor atomic.Pointer[Interceptor]

@@ -2,6 +2,8 @@ package blocklayer
 
 import (
 	"context"
+	"math/rand/v2"
+	"reflect"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -33,6 +35,13 @@ func (c *Cluster) AddPartition(members ...*Server) {
 		route.Members = append(route.Members, member.Replica)
 		member.joinPartition(route)
 	}
+	c.routes = append(c.routes, route)
+}
+
+// AddRoute adds the next partition, whose members the test serves itself.
+func (c *Cluster) AddRoute(route *protocol.Route) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.routes = append(c.routes, route)
 }
 
@@ -72,9 +81,14 @@ func (c *Cluster) ListMembers(partition block.PartitionID) (members []*Server) {
 	return members
 }
 
-// GetWritablePartitions returns every partition of the fixed map, whatever the servers' faults.
+// GetWritablePartitions returns the partitions of the fixed map, whatever the servers' faults.
 func (c *Cluster) GetWritablePartitions() *protocol.WritablePartitions {
-	return &protocol.WritablePartitions{Routes: c.listRoutes().Routes}
+	routes := c.listRoutes().Routes
+	if c.WritableCount > 0 {
+		rand.Shuffle(len(routes), reflect.Swapper(routes))
+		routes = routes[:c.WritableCount]
+	}
+	return &protocol.WritablePartitions{Routes: routes}
 }
 
 // SetDownAddresses makes the fixed map report those servers as down.
