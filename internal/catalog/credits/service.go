@@ -15,12 +15,6 @@ import (
 )
 
 const (
-	// flushIntervalPerStream bounds the writes of all proxies together, and the replica's own to them, to 20,000 a second.
-	flushIntervalPerStream = 50 * time.Microsecond
-	// Requests that take long anyway share packets for their latency over flushLatencyDivisor, up to maxBatchDelay. That
-	// spares the proxies, which have few streams.
-	flushLatencyDivisor = 8
-	maxBatchDelay       = time.Millisecond
 	// A proxy shares a lane until it has sent nothing in it for streamIdleTimeout.
 	streamIdleTimeout = time.Second
 	// A proxy with less than the busiest one's cost over minUsageDivisor, such as one that only samples this replica's
@@ -42,8 +36,8 @@ type Service struct {
 	// streams has the proxies by name.
 	streams map[string]*stream
 	lanes   [protocol.LaneCount]lane
-	// batchDelay follows the latency of the last period.
-	batchDelay time.Duration
+	// meanLatency is that of the last period.
+	meanLatency time.Duration
 	// updateTime is when the shares were last computed.
 	updateTime time.Duration
 }
@@ -156,7 +150,7 @@ func (s *Service) updateShares(now time.Duration) {
 			total.latencySum += s.lanes[index].period.latencySum
 			s.lanes[index].endPeriod(elapsed)
 		}
-		s.batchDelay = min(total.getMeanLatency()/flushLatencyDivisor, maxBatchDelay)
+		s.meanLatency = total.getMeanLatency()
 		s.updateTime = now
 		s.computeShares(now)
 		for _, source := range s.streams {
@@ -191,7 +185,7 @@ func (s *Service) computeShares(now time.Duration) {
 	for index := range s.lanes {
 		s.lanes[index].computeShare(streamCounts[index])
 	}
-	s.flushInterval.Store(max(activeCount*int64(flushIntervalPerStream), int64(s.batchDelay)))
+	s.flushInterval.Store(int64(computeFlushInterval(activeCount, s.meanLatency)))
 }
 
 func (s *Service) awaitCredits(ctx context.Context, known *protocol.CreditWindows) (*protocol.CreditWindows, error) {
@@ -215,7 +209,7 @@ func (s *Service) computeWindows(
 	source := s.getStream(proxyName)
 	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load()}
 	hasChanged = len(known.Sizes) < len(s.lanes) ||
-		differsBy(windows.FlushInterval, known.FlushInterval, int64(maxBatchDelay)/changeDivisor)
+		differsBy(windows.FlushInterval, known.FlushInterval, max(known.FlushInterval, int64(time.Millisecond))/changeDivisor)
 	for index, lane := range s.lanes {
 		share := lane.share
 		if now >= source.idleTimes[index] {

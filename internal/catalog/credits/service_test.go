@@ -27,6 +27,6 @@ func TestOnlyBusyProxiesDivideALane(t *testing.T) {
 		}
 		windows, _, _ := service.computeWindows("0", &protocol.CreditWindows{})
 		require.Equal(t, newLanes()[protocol.ReadLane].maxCost/busyCount, windows.Sizes[protocol.ReadLane])
-		require.Equal(t, busyCount*flushIntervalPerStream, service.GetFlushInterval())
+		require.Equal(t, busyCount*minFlushIntervalPerStream, service.GetFlushInterval())
 	})
 }

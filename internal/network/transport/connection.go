@@ -103,6 +103,9 @@ func (c *connection) call(
 	if header.kind = kindRequest; envelope.Origin != nil {
 		header.kind, body = kindForwarded, prependOrigin(*envelope.Origin, feature.GetCaller(ctx), body)
 	}
+	if c.isProxy {
+		c.stream.socket.delayAcknowledgements()
+	}
 	waiter := make(chan response, 1)
 	requestID, err := c.addWaiter(waiter, envelope.Priority)
 	if err == nil {

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
@@ -20,6 +22,8 @@ const (
 	keepAliveTime = 2 * idleTimeout
 	// maxUnsentBytes bounds the kernel's queue, so that the progress of a write is that of the link.
 	maxUnsentBytes = 256 << 10
+	// delayedAcknowledgementTime is Linux's TCP_DELACK_MIN, after which a socket stops delaying its acknowledgements.
+	delayedAcknowledgementTime = 40 * time.Millisecond
 )
 
 var dialer = net.Dialer{
@@ -39,6 +43,17 @@ func setClientOptions(descriptor int) error {
 		// Closing takes one packet instead of three, and frees the port at once.
 		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
 	)
+}
+
+// delayAcknowledgements precedes a request whose response another request is likely to follow. That one then carries
+// the acknowledgement, which Linux sends in a segment of its own once the connection has been idle.
+func (s *rawSocket) delayAcknowledgements() {
+	if sched.System.Now()-time.Duration(s.lastReadAt.Load()) >= delayedAcknowledgementTime {
+		// A failure costs one segment.
+		_ = configureSocket(s.raw, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0)
+		})
+	}
 }
 
 // DialSocket opens every outgoing connection. Only the fault tool replaces it, before it creates a Client.
