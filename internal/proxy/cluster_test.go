@@ -34,6 +34,8 @@ type cluster struct {
 	// serveCommit and serveLookup are set before the first request. They run on a replica that may serve it.
 	serveCommit func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error)
 	serveLookup func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error)
+	// passReadBarrier precedes each read at the replica at address.
+	passReadBarrier func(address string) error
 
 	mutex sync.Mutex
 	// leader is empty during an election.
@@ -63,6 +65,7 @@ func runCluster(t *testing.T, proxyCount int, test func(*testing.T, *cluster)) {
 		c := &cluster{t: t, leader: replicaAddresses[0], nodes: map[string]*node{}, callCounts: map[string]int{}}
 		c.serveCommit = func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error) { return nil, nil }
 		c.serveLookup = func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil }
+		c.passReadBarrier = func(string) error { return nil }
 		for _, address := range replicaAddresses {
 			c.startReplica(address)
 		}
@@ -135,7 +138,15 @@ func (c *cluster) startReplica(address string) {
 	rpc.Handle(&replica.mux, protocol.Lookup, func(
 		ctx context.Context, request *protocol.LookupRequest,
 	) (*protocol.LookupResponse, error) {
+		if err := c.passReadBarrier(address); err != nil {
+			return nil, err
+		}
 		return c.serveLookup(context.WithValue(ctx, replicaKey{}, address), request)
+	})
+	rpc.Handle(&replica.mux, protocol.GetRoutes, func(
+		_ context.Context, _ *protocol.GetRoutesRequest,
+	) (*protocol.GetRoutesResponse, error) {
+		return nil, c.passReadBarrier(address)
 	})
 	replica.mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {

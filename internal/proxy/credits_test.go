@@ -76,12 +76,12 @@ func TestBacklogOfAStallDrainsAtOnceFromTheSameFollower(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, c *cluster) {
 		const rate, latency, stallDuration = 10_000, 25 * time.Millisecond, 300 * time.Millisecond
 		stallStart := time.Now().Add(500 * time.Millisecond)
-		c.serveLookup = func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+		c.passReadBarrier = func(string) error {
 			if time.Now().After(stallStart) {
 				time.Sleep(time.Until(stallStart.Add(stallDuration)))
 			}
 			time.Sleep(latency)
-			return nil, nil
+			return nil
 		}
 		client := c.newClient("artist")
 		var calls sync.WaitGroup
@@ -148,47 +148,6 @@ func TestBusyProxiesReadFromDifferentFollowers(t *testing.T) {
 			require.Greater(t, c.takeCallCount(protocol.Lookup.Descriptor, follower), clientCount*lookupCount/5)
 		}
 	})
-}
-
-// For two seconds, reads take 400 ms at the lagging replicas, or are refused there. They take 12 ms otherwise.
-func TestReadsLeaveALaggingFollowerAndReturn(t *testing.T) {
-	for _, isRefused := range []bool{false, true} {
-		for _, lagging := range [][]string{{"catalog-2"}, {"catalog-2", "catalog-3"}} {
-			runCluster(t, 1, func(t *testing.T, c *cluster) {
-				const rate, seconds = 1000, 8
-				origin := time.Now()
-				c.serveLookup = func(ctx context.Context, _ *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-					if elapsed := time.Since(origin); slices.Contains(lagging, ctx.Value(replicaKey{}).(string)) &&
-						elapsed >= time.Second && elapsed < 3*time.Second {
-						if isRefused {
-							return nil, errcode.NotLeader
-						}
-						time.Sleep(400 * time.Millisecond)
-					}
-					time.Sleep(12 * time.Millisecond)
-					return nil, nil
-				}
-				client := c.newClient("artist")
-				var lateCount atomic.Int64
-				var calls sync.WaitGroup
-				for index := range rate * seconds {
-					calls.Go(func() {
-						start := time.Now()
-						_, err := c.lookUp(client, fmt.Sprint("/", index))
-						if assert.NoError(t, err); time.Since(start) > 100*time.Millisecond {
-							lateCount.Add(1)
-						}
-					})
-					if time.Sleep(time.Second / rate); index == rate*(seconds-1)+rate/2 {
-						c.takeCallCount(protocol.Lookup.Descriptor, replicaAddresses...)
-					}
-				}
-				calls.Wait()
-				require.Less(t, lateCount.Load(), int64(2*rate/8), "lagging=%v is_refused=%t", lagging, isRefused)
-				require.Less(t, c.takeCallCount(protocol.Lookup.Descriptor, "catalog-1"), rate/100)
-			})
-		}
-	}
 }
 
 // Each lookup of "/hot" answers with its user and the time of its execution, which must not precede the call.

@@ -32,7 +32,7 @@ type sharedLookup struct {
 	err       error
 }
 
-// mergeLookup returns the result of send, or of another caller's. send calls its argument before the request leaves.
+// mergeLookup returns the result of send, or of another caller's. send calls its argument before each try.
 func (t *lookupTable) mergeLookup(
 	ctx context.Context, scheduler sched.Scheduler, key lookupKey, send func(beforeSend func()) (rpc.Message, error),
 ) (rpc.Message, error) {
@@ -40,7 +40,9 @@ func (t *lookupTable) mergeLookup(
 		shared, isSender := t.joinLookup(key)
 		if isSender {
 			defer close(shared.done)
-			shared.response, shared.err = send(func() { t.removeLookup(key) })
+			closeLookup := sync.OnceFunc(func() { t.removeLookup(key) })
+			defer closeLookup()
+			shared.response, shared.err = send(closeLookup)
 			shared.hasResult = shared.err == nil || ctx.Err() == nil
 			return shared.response, shared.err
 		}

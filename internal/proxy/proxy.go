@@ -41,6 +41,7 @@ type Proxy struct {
 
 	options  Options
 	streams  *streamSet
+	lookups  lookupTable
 	watches  *watch.Hub
 	health   *leaderCheck
 	services []service
@@ -69,7 +70,7 @@ func New(options Options) *Proxy {
 func (p *Proxy) RegisterHandlers(mux *rpc.Mux) {
 	for _, method := range protocol.ListForwardedMethods() {
 		mux.HandleEncoded(method, func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-			return p.Catalog.Forward(ctx, method, body, payload)
+			return p.forwardRequest(ctx, method, body, payload)
 		})
 	}
 	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })

@@ -29,12 +29,16 @@ type call struct {
 	class      protocol.ForwardingClass
 	isMutation bool
 	send       sendFunc
+	// admit is nil unless the request is forwarded.
+	admit AdmitFunc
 
 	start    time.Duration
 	budget   retry.Call
 	refusals handshakeRefusals
 	// searchCount counts the tries that have found no leader.
 	searchCount int
+	// expiryCount counts the tries that the readRouter has cancelled.
+	expiryCount int
 	// proxyFaultCount counts the tries that a proxy has failed with errcode.Internal.
 	proxyFaultCount int
 	// isAmbiguous means that a try may have been executed without an answer.
@@ -98,10 +102,10 @@ func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
 	}
 	if !c.wasProxied {
 		err = c.search.runTry(ctx, c.Client, deadline, func() error {
-			if protocol.IsServedByFollowers(c.method) {
-				return c.tryRead(ctx, c.start, c.sendToReplica)
+			if c.admit != nil {
+				return c.admit(ctx, c.tryReplicas)
 			}
-			return c.tryLeader(ctx, c.sendToReplica)
+			return c.tryReplicas(ctx)
 		})
 	}
 	code := errcode.Classify(err)
@@ -111,6 +115,16 @@ func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
 		c.budget.RecordSuccess()
 	}
 	return err
+}
+
+func (c *call) tryReplicas(ctx context.Context) error {
+	switch {
+	case !protocol.IsServedByFollowers(c.method):
+		return c.tryLeader(ctx, c.sendToReplica)
+	case c.reads != nil && c.followers.isDiverting():
+		return c.tryRoutedRead(ctx)
+	}
+	return c.tryRead(ctx, c.start, c.sendToReplica)
 }
 
 // runProxiedTry leaves a proxy that fails the request by a fault of its own, which no probe may show.

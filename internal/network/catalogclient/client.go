@@ -29,7 +29,7 @@ type Client struct {
 	followers *followerSelector
 	proxies   *proxySelector
 	// reads is nil unless the Client is a proxy's own.
-	reads   *readBalancer
+	reads   *readRouter
 	retries *retry.Budget
 	search  leaderSearch
 	// forwardedReadCount is the number of reads in Forward.

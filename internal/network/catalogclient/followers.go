@@ -44,7 +44,7 @@ type followerSelector struct {
 	caller   rpc.Caller
 	replicas *addressList
 
-	// rank selects among the followers. It is random, unless the client is a proxy.
+	// rank selects among the followers. It is random.
 	rank uint64
 	// exclusions is keyed by address. The address is selected again at reviewTime.
 	exclusions map[string]exclusion
@@ -64,12 +64,6 @@ func newFollowerSelector(scheduler sched.Scheduler, caller rpc.Caller, replicas 
 		maxCheckDelay: minimumFollowerTimeout / 2,
 	}
 	return f
-}
-
-func (f *followerSelector) setRank(rank uint64) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.rank, f.reviewTime = rank, f.scheduler.Now()
 }
 
 // selectFollower reports whether there is a follower.
@@ -197,9 +191,6 @@ func (c *Client) PreferFollowers() {
 
 // tryRead sends a request of protocol.IsServedByFollowers, whose call began at start.
 func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
-	if c.reads != nil && c.followers.isDiverting() {
-		return c.tryBalancedRead(ctx, send)
-	}
 	// A client that has lost the proxies is one of many that have.
 	if c.followers.isDiverting() || c.usesProxies && len(c.ListProxies()) > 0 {
 		err := c.tryFollowers(ctx, send)

@@ -25,14 +25,20 @@ func NewForProxy(
 ) *Client {
 	client := New(scheduler, caller, addresses, timeout)
 	client.proxyName = name
-	client.reads = &readBalancer{scheduler: scheduler, estimates: map[string]*delayEstimate{}}
+	client.reads = newReadRouter(client)
 	return client
 }
+
+// AdmitFunc calls try once it may load a replica, or fails with errcode.Overloaded or errcode.Unreachable.
+type AdmitFunc func(ctx context.Context, try func(context.Context) error) error
 
 // Forward sends an encoded request on behalf of the peer of ctx. It resends it while replicas fail, and leaves the
 // retry of a shed one to that peer. If any try may have been executed without an answer, every error is
 // errcode.OutcomeUnknown or errcode.Internal (R7), except for a read.
-func (c *Client) Forward(ctx context.Context, method *rpc.Descriptor, body, payload []byte) (rpc.Message, error) {
+// Each try passes admit, which may be nil.
+func (c *Client) Forward(
+	ctx context.Context, method *rpc.Descriptor, body, payload []byte, admit AdmitFunc,
+) (rpc.Message, error) {
 	isRead := protocol.IsServedByFollowers(method)
 	if isRead {
 		defer c.forwardedReadCount.Add(-1)
@@ -50,6 +56,7 @@ func (c *Client) Forward(ctx context.Context, method *rpc.Descriptor, body, payl
 		response, err = c.caller.Call(ctx, address, method, body, parts)
 		return err
 	})
+	call.admit = admit
 	err := call.forward(rpc.WithOrigin(ctx, rpc.GetPeer(ctx)))
 	if code := errcode.Classify(err); code == errcode.OutcomeUnknown || code == errcode.Internal {
 		return response, err

@@ -114,7 +114,7 @@ func (c *Client) adoptMembership(membership *protocol.Membership) {
 		return proxy.Name == c.proxyName
 	}); index >= 0 {
 		// The followers get equal numbers of proxies.
-		c.followers.setRank(uint64(index))
+		c.reads.setRank(index)
 	}
 	c.membershipChanged.Notify()
 }
