@@ -41,9 +41,13 @@ func (c *Client) ListPage(ctx context.Context, kind ListingKind, path string, to
 	if err != nil {
 		return Page{}, err
 	}
+	return decodePage(response), nil
+}
+
+func decodePage(response *protocol.ListResponse) Page {
 	page := Page{Entries: make([]FileInfo, len(response.Files)), NextToken: response.NextPageToken}
 	for index, file := range response.Files {
 		page.Entries[index] = decodeFileInfo(file)
 	}
-	return page, nil
+	return page
 }

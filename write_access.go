@@ -19,6 +19,8 @@ type WriteAccess struct {
 	RefusesNewEntry bool
 	// UploadRefusal, unless it is empty, says why a quota refuses all new data, even in place of other data.
 	UploadRefusal string
+	// IsUnknown means that the other fields are not set, as in a result of DirectoryCache.
+	IsUnknown bool
 }
 
 // GetWriteAccess returns the client's access to path, which need not exist. It fails with fs.ErrPermission if the

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/proxy/blocks"
 	"github.com/timbrel-animation/cowstore/internal/proxy/changefeed"
 	"github.com/timbrel-animation/cowstore/internal/proxy/liveness"
+	"github.com/timbrel-animation/cowstore/internal/proxy/mountcache"
 )
 
 // service is a part of the proxy that has a package of its own.
@@ -28,6 +29,7 @@ func (p *Proxy) newServices() []service {
 		changefeed.New(p.options.Scheduler, p.options.Logger, admittedChangeSource{
 			changefeed.RemoteSource{Catalog: p.Catalog}, p.streams.lanes[protocol.ReadLane],
 		}),
+		mountcache.New(p.options.Scheduler, mountcache.RemoteSource{Catalog: p.Catalog, Forward: p.forwardRequest}),
 		liveness.New(liveness.Options{
 			Scheduler: p.options.Scheduler, Logger: p.options.Logger, Catalog: p.Catalog,
 			ObserveHealth: p.Blocks.ObserveHealth,

@@ -23,7 +23,8 @@ import (
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges`,
+		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
+		ReadDirectories LoadDirectories RenewMountCache`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog proxy":                               `GetRoutes`,
@@ -48,7 +49,8 @@ var methodsByCallers = map[string]string{
 	"block-server removed unlisted":       `SendServerHeartbeat`,
 	"block-server removed unlisted proxy": `ListRevocations`,
 	"catalog proxy":                       `SendKeepaliveSummary`,
-	"proxy":                               `AwaitCredits RegisterProxy ReadChangeFeeds ListChangeKeys`,
+	"proxy": `AwaitCredits RegisterProxy ReadChangeFeeds ListChangeKeys
+		SubscribeCache RenewProxyCache`,
 }
 
 const methodIDCount = 512

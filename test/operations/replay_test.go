@@ -216,7 +216,15 @@ func (f *fixture) runEveryCommand() {
 	runCommands("store drain "+stores[0].ID+" --no-wait", "store drain "+stores[0].ID+" --cancel")
 	runCommands("server drain "+server.Name, "rm /deleted")
 	waitUntil(f.t, "blocks are freed", func() bool { return f.getGCStatus().FreedBytes >= 12*clustertest.BlockSize })
-	runCommands("gc run --wait")
+	show, err := client.Stat(f.t.Context(), "/show")
+	require.NoError(f.t, err)
+	cache := client.NewDirectoryCache(nil)
+	defer cache.Close()
+	waitUntil(f.t, "/show is cached", func() bool {
+		cached, _ := cache.Stat(f.t.Context(), show.Inode, "a")
+		return cached.WriteAccess.IsUnknown
+	})
+	runCommands("mkdir /show/declined", "gc run --wait")
 }
 
 // insertAbandonment abandons the last cycle right after it began.

@@ -86,6 +86,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetUnusedTransactions, s.getUnusedTransactions)
 	rpc.Handle(mux, protocol.Lookup, s.Lookup)
 	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
+	rpc.Handle(mux, protocol.ReadDirectories, s.ReadDirectories)
 	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
 	rpc.Handle(mux, protocol.ListVersions, s.ListVersions)
 	rpc.Handle(mux, protocol.ListTreeVersions, s.listTreeVersions)

@@ -28,7 +28,8 @@ func estimateSizeCost(body []byte) int64 { return 1 + int64(len(body)/bytesPerCo
 
 func estimateReadCost(method *rpc.Descriptor, body []byte) int64 {
 	switch method {
-	case protocol.ListDirectory.Descriptor, protocol.ListHistory.Descriptor, protocol.GetRouteTable.Descriptor:
+	case protocol.ListDirectory.Descriptor, protocol.ListHistory.Descriptor, protocol.GetRouteTable.Descriptor,
+		protocol.ReadDirectories.Descriptor:
 		return pageCost
 	}
 	return min(estimateSizeCost(body), pageCost)

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/credits"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
+	"github.com/timbrel-animation/cowstore/internal/catalog/marks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
@@ -30,6 +31,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/watch"
 	"github.com/timbrel-animation/cowstore/internal/proxy/changefeed"
+	"github.com/timbrel-animation/cowstore/internal/proxy/mountcache"
 )
 
 // Log is the consensus layer, as implemented by consensus.Replica.
@@ -82,6 +84,7 @@ type Server struct {
 	Database   *state.Database
 	Catalog    *namespace.Service
 	Locks      *locks.Service
+	Marks      *marks.Service
 	Access     *access.Service
 	Audit      *audit.Service
 	Placement  *placement.Service
@@ -101,6 +104,7 @@ type Server struct {
 	log       Log
 	turns     *TurnQueue
 	changes   *changefeed.Hub
+	mounts    *mountcache.Hub
 	admission *admission
 	tasks     []*leaderTask
 	options   Options
@@ -116,6 +120,7 @@ type Server struct {
 func RegisterCommands(machine *state.Machine) {
 	namespace.RegisterCommands(machine)
 	locks.RegisterCommands(machine)
+	marks.RegisterCommands(machine)
 	access.RegisterCommands(machine)
 	audit.RegisterCommands(machine)
 	gc.RegisterCommands(machine)
@@ -187,6 +192,8 @@ func New(options Options) *Server {
 		EstimatePreviousLeaderTime: server.NodeCheck.LeaderClock.EstimateTime,
 	})
 	server.changes = changefeed.New(options.Scheduler, logger, server.Catalog)
+	server.Marks = marks.NewService(marks.Options{Scheduler: scheduler, Database: database, Logger: logger})
+	server.mounts = server.newMountHub()
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
 		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListBackupCommands,
@@ -243,6 +250,7 @@ func New(options Options) *Server {
 		newLeaderTask("node check", server.NodeCheck.RunLeader),
 		newLeaderTask("proxy check", server.Proxies.RunLeader),
 		newLeaderTask("lock", server.Locks.RunLeader),
+		newLeaderTask("mount cache", server.runMountCache),
 	}
 	return server
 }
@@ -252,6 +260,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Catalog.RegisterHandlers(mux)
 	s.changes.RegisterHandlers(mux)
 	s.Locks.RegisterHandlers(mux)
+	s.Marks.RegisterHandlers(mux)
+	s.mounts.RegisterHandlers(mux)
 	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)
 	s.Proxies.RegisterHandlers(mux)

@@ -37,7 +37,9 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 		var response *Response
 		err := tx.Try(func() error {
 			return machine.applyChecked(func() (err error) {
-				response, err = apply(tx, decodeCommand[Request](encoded))
+				if response, err = apply(tx, decodeCommand[Request](encoded)); err == nil && machine.guard != nil {
+					err = machine.guard(tx)
+				}
 				return err
 			})
 		})
@@ -84,10 +86,12 @@ func (c Command[Request, Response]) Propose(
 		// Replication takes less time than this, and so the applier would do most of it.
 		prefetch(entry[1:])
 	}
-	applied, err := database.log.Propose(ctx, entry)
-	if err != nil {
-		return nil, err
-	}
-	outcome := applied.(result)
-	return outcome.response.(*Response), outcome.err
+	return repeatDeclined(ctx, database, func() (*Response, error) {
+		applied, err := database.log.Propose(ctx, entry)
+		if err != nil {
+			return nil, err
+		}
+		outcome := applied.(result)
+		return outcome.response.(*Response), outcome.err
+	})
 }

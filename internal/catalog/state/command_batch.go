@@ -48,14 +48,16 @@ func (c Command[Request, Response]) ProposeBatched(
 	if err != nil {
 		return nil, err
 	}
-	batch, index := database.addToBatch(scheduler, command)
-	if !scheduler.Wait(ctx, batch.done, sched.NoTimeout) {
-		return nil, errcode.OutcomeUnknown.Errorf("wait for the batch of a %s command: %w", c.name, ctx.Err())
-	}
-	if batch.err != nil {
-		return nil, batch.err
-	}
-	return batch.results[index].response.(*Response), batch.results[index].err
+	return repeatDeclined(ctx, database, func() (*Response, error) {
+		batch, index := database.addToBatch(scheduler, command)
+		if !scheduler.Wait(ctx, batch.done, sched.NoTimeout) {
+			return nil, errcode.OutcomeUnknown.Errorf("wait for the batch of a %s command: %w", c.name, ctx.Err())
+		}
+		if batch.err != nil {
+			return nil, batch.err
+		}
+		return batch.results[index].response.(*Response), batch.results[index].err
+	})
 }
 
 func (d *Database) addToBatch(scheduler sched.Scheduler, command []byte) (batch *commandBatch, index int) {

@@ -27,6 +27,8 @@ type Database struct {
 	batcher           commandBatcher
 	// searchedInstallation is 1 plus the installationCount at the last search that found no costly row.
 	searchedInstallation atomic.Uint64
+	// handleDecline is nil until SetDeclineHandler is called.
+	handleDecline func(ctx context.Context, keys []uint64) error
 }
 
 // NewDatabase joins machine and log.

@@ -63,6 +63,8 @@ type Machine struct {
 	isSuspended  atomic.Bool
 	// isAppliedElsewhere is nil until SetPanicCheck is called.
 	isAppliedElsewhere func(index uint64) bool
+	// guard is nil until SetGuard is called.
+	guard func(*Tx) error
 
 	// copyMutex orders the changes of copyIndex and of its file.
 	copyMutex sync.Mutex

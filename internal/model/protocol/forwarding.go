@@ -33,6 +33,8 @@ var (
 		ListHistory.Descriptor:   ForwardIdempotent,
 		ListChanges.Descriptor:   ForwardIdempotent,
 
+		ReadDirectories.Descriptor: ForwardIdempotent,
+
 		Commit.Descriptor:             ForwardMutation,
 		Merge.Descriptor:              ForwardMutation,
 		CloneDirectory.Descriptor:     ForwardMutation,
@@ -55,6 +57,11 @@ var (
 		GetWritablePartitions.Descriptor: ForwardEssential,
 		ListDamagedPartitions.Descriptor: ForwardIdempotent,
 	}
+	// proxyMethods are sent to a proxy as well, which answers them itself.
+	proxyMethods = map[*rpc.Descriptor]ForwardingClass{
+		LoadDirectories.Descriptor: ForwardIdempotent,
+		RenewMountCache.Descriptor: ForwardEssential,
+	}
 	// forwardedServerMethods are those that the other services of a proxy call with rpc.WithOrigin.
 	forwardedServerMethods = []*rpc.Descriptor{
 		GetBlock.Descriptor, GetRelayedBlock.Descriptor, CheckBlock.Descriptor,
@@ -70,10 +77,13 @@ func init() {
 
 // GetForwardingClass returns 0 unless clients send method to the catalog through a proxy.
 func GetForwardingClass(method *rpc.Descriptor) ForwardingClass {
-	return forwardedCatalogMethods[method]
+	if class, isForwarded := forwardedCatalogMethods[method]; isForwarded {
+		return class
+	}
+	return proxyMethods[method]
 }
 
-// ListForwardedMethods returns the methods that have a ForwardingClass, in no particular order.
+// ListForwardedMethods returns the methods that a proxy forwards to the catalog, in no particular order.
 func ListForwardedMethods() []*rpc.Descriptor {
 	return slices.Collect(maps.Keys(forwardedCatalogMethods))
 }

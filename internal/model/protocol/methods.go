@@ -102,7 +102,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
-		AuthorizeUpload.Descriptor,
+		AuthorizeUpload.Descriptor, ReadDirectories.Descriptor,
 		ListChanges.Descriptor, WatchChanges.Descriptor, ListChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
 		return true
 	}

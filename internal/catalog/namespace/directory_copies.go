@@ -1,0 +1,171 @@
+package namespace
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// A directory is uncacheable for quietPeriod after a change, so the commits to a busy one meet no mark.
+	quietPeriod = time.Second
+	// A directory that is not the requested one has its entries only if there are at most maxPrefetchedLength.
+	maxPrefetchedLength = 64
+	// Below each directory of a request, at most maxDescendantCount further ones are read, level by level.
+	maxDescendantCount = 8
+	// maxCopyRowCount bounds the rows that one request reads, except for those of its last directory.
+	maxCopyRowCount = 2 * pageEntryCount
+)
+
+// AppendChangedKeys appends the cache keys of the directories that the command of tx has changed.
+func AppendChangedKeys(keys []uint64, tx *state.Tx) []uint64 {
+	for change := range entryHeaders.ScanChanges(tx) {
+		if change.Before.GetType() == directoryType {
+			directory := change.Before.Inode
+			if keys = append(keys, protocol.NewContentKey(directory)); change.After.GetInode() == directory {
+				continue
+			}
+			keys = append(keys, protocol.NewLocationKey(directory))
+		}
+		keys = append(keys, protocol.NewContentKey(change.Key.Uint64(0)))
+	}
+	return keys
+}
+
+// ReadDirectories returns copies of directories for the cache of a mount. It returns none if the requested directory is
+// absent or unreadable: Lookup has the exact error.
+func (s *Service) ReadDirectories(
+	ctx context.Context, request *protocol.ReadDirectoriesRequest,
+) (*protocol.ReadDirectoriesResponse, error) {
+	err := limits.Check("number of directories to prefetch", len(request.PrefetchedDirectories), limits.MaxPageLength)
+	if err != nil {
+		return nil, err
+	}
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ReadDirectoriesResponse, error) {
+		peer := rpc.GetPeer(ctx)
+		copier := &directoryCopier{
+			reader: reader, permissions: access.LoadPermissions(reader, peer), userKey: protocol.NewUserKey(peer.Name),
+			now: s.options.Scheduler.WallTime().UnixNano(),
+		}
+		if directory := copier.resolveInode(request.Directory); directory != nil {
+			copier.copySubtree(directory, request.FirstName, int(min(max(request.MaxLength, 1), pageEntryCount)), true)
+			for _, inode := range request.PrefetchedDirectories {
+				if directory := copier.resolveInode(inode); directory != nil {
+					copier.copySubtree(directory, "", maxPrefetchedLength, false)
+				}
+			}
+		}
+		return &protocol.ReadDirectoriesResponse{Copies: copier.copies}, nil
+	})
+}
+
+// directoryCopier builds one response.
+type directoryCopier struct {
+	reader      state.Reader
+	permissions access.Permissions
+	userKey     uint64
+	now         int64
+
+	copies         []*protocol.DirectoryCopy
+	rowCount, size int
+}
+
+func (c *directoryCopier) isFull() bool {
+	return c.rowCount >= maxCopyRowCount || c.size >= pageTextSize
+}
+
+// resolveInode returns nil if the response is full, or inode is not a directory that the user can see.
+func (c *directoryCopier) resolveInode(inode uint64) *resolvedPath {
+	if c.isFull() {
+		return nil
+	}
+	c.rowCount++
+	directory, err := resolveDirectory(c.reader, c.permissions, limits.JoinInodePath(inode, ""))
+	if err != nil || directory.file.Inode != inode {
+		return nil
+	}
+	c.rowCount += len(directory.names)
+	return directory
+}
+
+func (c *directoryCopier) copySubtree(top *resolvedPath, firstName string, maxLength int, allowsPart bool) {
+	queue := c.copyDirectory(top, firstName, maxLength, allowsPart)
+	for index := 0; index < len(queue) && !c.isFull(); index++ {
+		subdirectories := c.copyDirectory(queue[index], "", maxPrefetchedLength, false)
+		if len(queue)+len(subdirectories) <= maxDescendantCount {
+			queue = append(queue, subdirectories...)
+		}
+	}
+}
+
+// copyDirectory appends a copy, which lacks the entries if they exceed maxLength and allowsPart is false. It returns
+// the subdirectories of a complete copy, unless there are more than maxDescendantCount.
+func (c *directoryCopier) copyDirectory(
+	directory *resolvedPath, firstName string, maxLength int, allowsPart bool,
+) (subdirectories []*resolvedPath) {
+	read := c.appendCopy(directory)
+	if read.IsUncacheable {
+		return nil
+	}
+	names := &protocol.NameRange{First: firstName}
+	ancestors := append(slices.Clip(directory.ancestors), read.Directory.Inode)
+	var copied []*protocol.DirectoryEntry
+	for name, file := range scanDirectory(c.reader, read.Directory.Inode, firstName) {
+		c.rowCount++
+		child := &resolvedPath{names: append(slices.Clip(directory.names), name), ancestors: ancestors, file: file}
+		if read.HidesEntries && !c.permissions.IsListable(child.String(), file.Type == directoryType) {
+			continue
+		}
+		if len(copied) == maxLength || len(copied) > 0 && c.size >= pageTextSize {
+			names.End = name
+			break
+		}
+		entry := &protocol.DirectoryEntry{Name: name}
+		if file.Type == directoryType {
+			entry.Subdirectory, subdirectories = file.Inode, append(subdirectories, child)
+		} else if c.isRecent(file) {
+			read.IsUncacheable = true
+			return nil
+		}
+		file.StartRevision = 0
+		entry.File, _ = protocodec.AppendMessage(nil, file) // It has just been decoded.
+		copied, c.size = append(copied, entry), c.size+len(name)+len(entry.File)
+	}
+	isComplete := firstName == "" && names.End == ""
+	if isComplete || allowsPart {
+		read.Names, read.Entries = names, copied
+	}
+	if !isComplete || len(subdirectories) > maxDescendantCount {
+		return nil
+	}
+	return subdirectories
+}
+
+// appendCopy appends a copy without entries.
+func (c *directoryCopier) appendCopy(directory *resolvedPath) *protocol.DirectoryCopy {
+	file := directory.file
+	file.Path, file.StartRevision = directory.String(), 0
+	read := &protocol.DirectoryCopy{
+		Directory: file, Keys: []uint64{c.userKey, protocol.NewContentKey(file.Inode)},
+		IsUncacheable: c.isRecent(file), HidesEntries: !readsTree(c.permissions, file.Path),
+	}
+	for _, ancestor := range directory.ancestors {
+		if ancestor != rootInode {
+			read.Keys = append(read.Keys, protocol.NewLocationKey(ancestor))
+		}
+	}
+	c.copies, c.size = append(c.copies, read), c.size+file.SizeVT()+8*len(read.Keys)
+	return read
+}
+
+// isRecent decides only whether to cache, so a wrong clock costs time and no coherence.
+func (c *directoryCopier) isRecent(file *protocol.FileInfo) bool {
+	return time.Duration(c.now-file.ChangedTime).Abs() < quietPeriod
+}
