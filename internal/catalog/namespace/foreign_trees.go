@@ -3,6 +3,7 @@ package namespace
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // One unreadable tree node stops the reclamation of its whole family (R9), and a read grant suffices to add a version
@@ -41,6 +43,9 @@ func (c *originCache) findInode(reader state.Reader, family uint64) uint64 {
 		if inode = versions.Get(reader, state.NewKey(key.Uint64(1))).GetInode(); inode != 0 {
 			break
 		}
+	}
+	if inode == 0 {
+		return 0
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -89,7 +94,7 @@ func (s *Service) AwaitVerification(
 	// A replica that does not lead may lack the base.
 	err := s.options.Database.Read(ctx, func(reader state.Reader) error {
 		if permissions := loadCallerPermissions(reader, caller); permissions.CheckTree(writeLevel, "/") != nil {
-			base = s.findForeignBase(reader, permissions, write.BaseVersion)
+			base = s.findForeignBase(reader, permissions, write)
 		}
 		return nil
 	})
@@ -108,30 +113,50 @@ func (s *Service) AwaitVerification(
 
 // findForeignBases returns, by operation, the base of each foreign write of an undecided attempt.
 func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol.Root, err error) {
+	operations := command.Request.Operations
+	if !slices.ContainsFunc(operations, func(o *protocol.Operation) bool { return mayDamageFamily(o.GetWrite()) }) {
+		return nil, nil
+	}
 	err = s.readLocal(func(reader state.Reader) {
 		permissions := loadCallerPermissions(reader, command.Caller)
-		if permissions.CheckTree(writeLevel, "/") == nil ||
-			!GetOutcome(reader, command.Caller.User, command.Request.Attempt).isUndecided() {
+		if permissions.CheckTree(writeLevel, "/") == nil {
 			return
 		}
-		for _, operation := range command.Request.Operations {
-			bases = append(bases, s.findForeignBase(reader, permissions, operation.GetWrite().GetBaseVersion()))
+		for index, operation := range operations {
+			if base := s.findForeignBase(reader, permissions, operation.GetWrite()); base != nil {
+				if bases == nil {
+					bases = make([]*protocol.Root, len(operations))
+				}
+				bases[index] = base
+			}
+		}
+		if bases != nil && !GetOutcome(reader, command.Caller.User, command.Request.Attempt).isUndecided() {
+			bases = nil
 		}
 	})
 	return bases, err
 }
 
-func (s *Service) findForeignBase(reader state.Reader, permissions access.Permissions, version uint64) *protocol.Root {
-	if version == 0 {
+// mayDamageFamily reports whether write, which may be nil, adds a malformed root or one with nodes to a family.
+func mayDamageFamily(write *protocol.WriteFile) bool {
+	if write.GetBaseVersion() == 0 {
+		return false
+	}
+	root, err := tree.DecodeRoot(write.Root)
+	return err != nil || root.Height() > 0 && !root.Pointer.IsHole()
+}
+
+// findForeignBase takes the family from the new root, so that a usual write reads no row of its base. checkBase refuses
+// a root whose base has another family.
+func (s *Service) findForeignBase(
+	reader state.Reader, permissions access.Permissions, write *protocol.WriteFile,
+) *protocol.Root {
+	if !mayDamageFamily(write) {
 		return nil
 	}
-	base := GetVersionRoot(reader, version)
-	if base == nil {
-		return nil
-	}
-	path, ok := findInodePath(reader, s.origins.findInode(reader, base.Family))
+	path, ok := findInodePath(reader, s.origins.findInode(reader, write.Root.Family))
 	if ok && permissions.Allows(writeLevel, path) {
 		return nil
 	}
-	return base
+	return GetVersionRoot(reader, write.BaseVersion)
 }
