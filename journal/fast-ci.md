@@ -76,7 +76,7 @@ A reader who wrote none of these changes asked of each whether it is as strict a
 | change | verdict | now |
 | --- | --- | --- |
 | The upgrade test waits for a renewal | The old assertion was wrong, but 3 minutes would have hidden a client that skips 25 renewals | 10 s, counted from the last change of leader |
-| The test of an unknown outcome puts a hole | As strict for its subject: the commit is sent and unanswered, and `resolve` must agree with the readers. It compares the same bytes, though zeros show no lost block; the fault tests cover that | unchanged |
+| The test of an unknown outcome puts a hole | As strict for its subject: the commit is sent and unanswered, and `resolve` must agree with the readers. It never read the content, so the hole removes no assertion | unchanged |
 | A proxy that is cut off from the catalog may delay a commit by 8 s, not 5 | Weaker. In 300 runs in virtual time the delay is 6.21 s: the proxy's one try lasts until its connection times out, since no replica can tell it of another leader. Giving up between tries after 3 s of silence changed nothing, for that reason. The manual said "about a second" | 6.5 s, and the manual says so. **5 s is not restored:** the proxy would have to cancel a try while no replica answers its probes |
 | The overload test ignores its first 1.5 s | Weaker than needed. The original workload still has 4,640 timely commits in its first 2 s, against 4,000 required. Only its bound of 800 commits in progress fails, at 2,046, because the initial window is 2,048 [by design](credit-windows.md) | The original throughput in both halves of the run; at most the initial window from the start, and 800 after 1.5 s |
 | The simulated operator always forces | As strict as v0.3.0, where each removal had that effect, but the default path, with its waits for pings, never ran in the simulation | It forces only after an unforced request has failed. 20 seeds pass. The oracle still excuses a read that an unforced removal made fail |
