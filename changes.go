@@ -13,7 +13,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -186,13 +185,7 @@ func (c *Client) explainChangeLogError(ctx context.Context, path string, err err
 	if errors.Is(err, errcode.Conflict) {
 		return &ConflictError{Path: path, Message: err.Error()}
 	}
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		// A replica of v0.3.0 can only say that it does not know the method.
-		if level, levelError := c.session.GetFeatureLevel(ctx); levelError == nil {
-			return cmp.Or(level.Require(feature.Level3, "the change log"), err)
-		}
-	}
-	return err
+	return c.explainMissingLevel(ctx, err, "the change log")
 }
 
 func (o ChangeOptions) encode(path string) (*protocol.ListChangesRequest, error) {

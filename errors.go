@@ -41,7 +41,7 @@ var (
 	ErrNotDirectory error = errcode.NotDirectory
 	// ErrNotEmpty means that a directory to remove or replace has entries.
 	ErrNotEmpty error = errcode.NotEmpty
-	// ErrStale means that the inode of a path from JoinInodePath has been deleted.
+	// ErrStale means that the inode of a path from JoinInodePath has been deleted, or the snapshot of a View.
 	ErrStale error = errcode.Stale
 )
 

@@ -13,17 +13,17 @@ import (
 // FS returns a read-only view of the store, in which the name "show/a.usd" is the path "/show/a.usd". It follows
 // symbolic links, taking absolute targets as paths in the store. It implements fs.StatFS, fs.ReadDirFS and
 // fs.ReadLinkFS, and its regular files implement io.ReaderAt and io.Seeker. ctx governs all of its calls.
-func (c *Client) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, client: c} }
+func (c *Client) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, tree: c} }
 
 type fileSystem struct {
-	ctx    context.Context
-	client *Client
+	ctx  context.Context
+	tree Tree
 }
 
 func (f *fileSystem) Open(name string) (fs.File, error) {
 	// A regular file that is reached without a link needs only this lookup.
 	if fs.ValidPath(name) {
-		reader, err := f.client.Open(f.ctx, path.Join("/", name))
+		reader, err := f.tree.Open(f.ctx, path.Join("/", name))
 		if err == nil {
 			return &openFile{Reader: reader, name: path.Base(name)}, nil
 		}
@@ -36,7 +36,7 @@ func (f *fileSystem) Open(name string) (fs.File, error) {
 			children, err := f.listChildren(entry)
 			return &openDirectory{entry: entry, unread: children}, err
 		}
-		reader, err := f.client.Open(f.ctx, entry.file.Path)
+		reader, err := f.tree.Open(f.ctx, entry.file.Path)
 		return &openFile{Reader: reader, name: entry.name}, err
 	})
 }
@@ -70,7 +70,7 @@ func useEntry[T any](
 	if !fs.ValidPath(name) {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
 	}
-	entry, err := f.client.followSymlinks(f.ctx, path.Join("/", name), followLast)
+	entry, err := (&pathResolver{tree: f.tree}).resolvePath(f.ctx, path.Join("/", name), followLast)
 	if err := cmp.Or(err, entry.lookupError); err != nil {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: err}
 	}
@@ -83,7 +83,7 @@ func useEntry[T any](
 
 func (f *fileSystem) listChildren(directory entryInfo) ([]fs.DirEntry, error) {
 	var children []fs.DirEntry
-	for file, err := range f.client.ReadDir(f.ctx, directory.file.Path) {
+	for file, err := range f.tree.ReadDir(f.ctx, directory.file.Path) {
 		if err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"context"
+	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -45,9 +46,36 @@ func (c *Client) ListPage(ctx context.Context, kind ListingKind, path string, to
 }
 
 func decodePage(response *protocol.ListResponse) Page {
-	page := Page{Entries: make([]FileInfo, len(response.Files)), NextToken: response.NextPageToken}
-	for index, file := range response.Files {
-		page.Entries[index] = decodeFileInfo(file)
+	return Page{Entries: decodeAll(response.Files, decodeFileInfo), NextToken: response.NextPageToken}
+}
+
+// iteratePages iterates over the items of each page, until one has no next token. An error ends the iteration.
+func iteratePages[Item any](
+	readPage func(token []byte) (items []Item, nextToken []byte, err error),
+) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		for token := []byte(nil); ; {
+			items, nextToken, err := readPage(token)
+			if err != nil {
+				yield(*new(Item), err)
+				return
+			}
+			for _, item := range items {
+				if !yield(item, nil) {
+					return
+				}
+			}
+			if token = nextToken; len(token) == 0 {
+				return
+			}
+		}
 	}
-	return page
+}
+
+func decodeAll[Message, Item any](messages []Message, decode func(Message) Item) []Item {
+	items := make([]Item, len(messages))
+	for index, message := range messages {
+		items[index] = decode(message)
+	}
+	return items
 }

@@ -40,6 +40,8 @@ type openVersion struct {
 	pin      *session.Pin
 	content  *content.Reader
 	isClosed atomic.Bool
+	// isFromView means that the version may have no path any more, so that only its pin shows the right to read it.
+	isFromView bool
 	// openOperation is that of Open, until the first read continues it.
 	openOperation atomic.Pointer[retry.Operation]
 	readBytes     atomic.Int64

@@ -17,16 +17,12 @@ const maxSymlinkCount = 40
 // EvalSymlinks returns path with the symbolic links in its parent directories replaced by their targets, and with
 // followLast also one in its last component. An absolute target is a path in the store. The result need not exist.
 func (c *Client) EvalSymlinks(ctx context.Context, path string, followLast bool) (string, error) {
-	entry, err := c.followSymlinks(ctx, path, followLast)
-	return entry.Path, err
-}
-
-func (c *Client) followSymlinks(ctx context.Context, path string, followLast bool) (resolvedEntry, error) {
 	path, err := c.expandPath(ctx, path)
 	if err != nil {
-		return resolvedEntry{}, err
+		return "", err
 	}
-	return (&pathResolver{client: c}).resolvePath(ctx, path, followLast)
+	entry, err := (&pathResolver{tree: c}).resolvePath(ctx, path, followLast)
+	return entry.Path, err
 }
 
 type resolvedEntry struct {
@@ -36,7 +32,7 @@ type resolvedEntry struct {
 }
 
 type pathResolver struct {
-	client       *Client
+	tree         Tree
 	symlinkCount int
 }
 
@@ -81,7 +77,7 @@ func (r *pathResolver) resolveTarget(ctx context.Context, link FileInfo) (entry 
 }
 
 func (r *pathResolver) lookUpEntry(ctx context.Context, absolutePath string) (resolvedEntry, error) {
-	file, err := r.client.Stat(ctx, absolutePath)
+	file, err := r.tree.Stat(ctx, absolutePath)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return resolvedEntry{FileInfo: FileInfo{Path: absolutePath}, lookupError: err}, nil
 	}

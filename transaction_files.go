@@ -92,8 +92,8 @@ func (t *Transaction) Clone(ctx context.Context, source, path string, options ..
 	return t.addDerivedFile(parsed, base)
 }
 
-// CloneReader is Clone for a version that the same Client has open, and needs no round trip. source may be closed
-// afterwards. With Merge or Rebase it is an Edit of path whose base is that version.
+// CloneReader is Clone for a version that the same Client has open, and needs no round trip unless that is from a
+// View. source may be closed afterwards. With Merge or Rebase it is an Edit of path whose base is that version.
 func (t *Transaction) CloneReader(source *Reader, path string, options ...OperationOption) (*File, error) {
 	parsed, err := parseOperationOptions("CloneReader", path, editKinds, options)
 	if err != nil {
@@ -111,6 +111,11 @@ func (t *Transaction) CloneReader(source *Reader, path string, options ...Operat
 				"CloneReader %q: with Merge or Rebase, the precondition is the source's version %d", path, version)
 		}
 		parsed.expectedVersion = version
+	}
+	if source.isFromView {
+		if err := t.client.session.SendPins(t.ctx); err != nil {
+			return nil, err
+		}
 	}
 	parsed.isClone = true
 	return t.addDerivedFile(parsed, t.client.session.PinVersion(source.pin.File))

@@ -62,6 +62,7 @@ func RegisterCommands(machine *state.Machine) {
 	relinkCommand.Register(machine, applyRelinkEntries)
 	indexChangesCommand.Register(machine, applyIndexChanges)
 	retireVersionsCommand.Register(machine, applyRetireVersions)
+	registerSnapshotCommands(machine)
 }
 
 // Initialize creates the root directory and the settings, at the newest level. Equal settings give equal states.
@@ -93,7 +94,9 @@ func GetSettings(reader state.Reader) settings.Settings {
 }
 
 func checkSettingsLevel(reader state.Reader, request *protocol.SetSettingsRequest) error {
-	for _, name := range []string{settings.DirectTransferSizeName, settings.RetainedQuotaFactorName} {
+	for _, name := range []string{
+		settings.DirectTransferSizeName, settings.RetainedQuotaFactorName, settings.ReaderSnapshotLimitName,
+	} {
 		if settings.HasName(request.Assignments, name) {
 			return state.GetLevel(reader).Require(feature.Level3, "the setting "+name)
 		}

@@ -127,6 +127,6 @@ func checkDirectoryClone(reader state.Reader, inode uint64) error {
 func discardDirectoryClone(tx *state.Tx, inode uint64) {
 	if key := state.NewKey(inode); directoryClones.Has(tx, key) {
 		directoryClones.Delete(tx, key)
-		queueDirectoryPurge(tx, GetEpoch(tx), inode)
+		queueDirectoryPurge(tx, inode, deletion{epoch: GetEpoch(tx)})
 	}
 }

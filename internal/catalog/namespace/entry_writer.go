@@ -100,6 +100,9 @@ func (w *entryWriter) putLocation(file *protocol.FileInfo, location *catalogpb.L
 		// An inode that this command has created has no earlier location, and reading an absent row is slow.
 		if file.Inode < w.firstNewID {
 			w.keepPastLocation(file.Inode, locations.Get(w.tx, state.NewKey(file.Inode)), w.tx.Revision())
+			if file.Type == directoryType {
+				moveSnapshotDirectory(w.tx, file.Inode, location)
+			}
 		}
 		location.StartRevision = w.tx.Revision()
 	}

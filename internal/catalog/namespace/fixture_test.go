@@ -147,6 +147,7 @@ func (f *fixture) requireEmptyNamespace() {
 	require.Zero(f.t, countRows(f, changeRecords))
 	require.Zero(f.t, countRows(f, changeIndex))
 	require.Zero(f.t, countRows(f, quotaTurnover))
+	f.requireNoSnapshotRows()
 }
 
 // client is a user with one lease.

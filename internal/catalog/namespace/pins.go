@@ -35,10 +35,10 @@ func replacePins(tx *state.Tx, id block.LeaseID, requestedPins []uint64) {
 	}
 }
 
-// pinVersion returns false if the version is purged.
+// pinVersion returns false if the version is purged. The number may also be that of a snapshot.
 func pinVersion(tx *state.Tx, version uint64) bool {
 	exists := state.GetLevel(tx) >= feature.Level2 && pinCounts.Get(tx, version) > 0 ||
-		versions.Has(tx, state.NewKey(version))
+		versions.Has(tx, state.NewKey(version)) || snapshots.Has(tx, state.NewKey(version))
 	if exists {
 		addPinCount(tx, version, 1)
 	}
@@ -49,7 +49,9 @@ func unpinVersion(tx *state.Tx, version uint64) {
 	if addPinCount(tx, version, -1) != 0 {
 		return
 	}
-	if row := versions.Get(tx, state.NewKey(version)); row.PurgeDeferred {
+	if row := versions.Get(tx, state.NewKey(version)); row == nil {
+		resumeSnapshotRelease(tx, version)
+	} else if row.PurgeDeferred {
 		// Every lease observed the retirement before the purge was deferred, and observed epochs never fall (R4).
 		purgeVersion(tx, version, row)
 	}

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"slices"
@@ -56,10 +55,14 @@ func (s *Service) Purge(ctx context.Context, request *protocol.PurgeRequest) (*p
 // listRetainedVersions returns those of a file, oldest first. If only some are retired, a later scan finds the others.
 func listRetainedVersions(reader state.Reader, entry *storedEntry) (items []*catalogpb.RetireVersions_Item) {
 	version := entry.file.Version
-	if entry.trashRow != nil {
-		items = append(items, &catalogpb.RetireVersions_Item{Version: version, TrashKey: entry.key})
-	} else if entry.deletion != notDeleted {
-		items = append(items, &catalogpb.RetireVersions_Item{Version: version, EntryKey: entry.key})
+	if entry.deletion != notDeleted {
+		row, path := entry.findDeletion()
+		item := &catalogpb.RetireVersions_Item{Version: version, DeletedRevision: row.GetDeletedRevision(), DeletedPath: path}
+		if items = append(items, item); entry.trashRow != nil {
+			item.TrashKey = entry.key
+		} else {
+			item.EntryKey = entry.key
+		}
 	}
 	for {
 		if version = versions.Get(reader, state.NewKey(version)).GetPrevious(); !isVersionRetained(reader, version) {
@@ -75,10 +78,17 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*prot
 	for _, item := range command.Items {
 		key := state.NewKey(item.Version)
 		row := versions.Get(tx, key)
-		if row == nil || row.IsRetiredEarly || row.SupersededEpoch == 0 && !unlinkDeletedFile(&writer, item) {
+		if row == nil || row.IsRetiredEarly || row.IsHeld {
 			continue
 		}
-		row.IsRetiredEarly, row.EndRevision = true, cmp.Or(row.EndRevision, tx.Revision())
+		if row.SupersededEpoch == 0 {
+			if !unlinkDeletedFile(&writer, item) {
+				continue
+			}
+			// The file may have been restored and deleted again since the scan, so only its locations tell the true end.
+			row.EndRevision, row.Path = tx.Revision(), item.DeletedPath
+		}
+		row.IsRetiredEarly = true
 		versions.Put(tx, key, row)
 		// The version counts as retired from the start of the next epoch (R4).
 		releaseQueue.push(tx, GetEpoch(tx)+1, item.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_RETIRED_VERSION})
@@ -106,6 +116,10 @@ func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item)
 		writer.untrashEntry(item.TrashKey)
 	} else if ancestors, isDeleted := findDeletedAncestors(tx, state.Key(item.EntryKey).Uint64(0)); isDeleted {
 		writer.deleteEntry(item.EntryKey)
+		locationKey := state.NewKey(file.Inode)
+		location := locations.Get(tx, locationKey)
+		writer.keepPastLocation(file.Inode, location, tx.Revision())
+		locations.Put(tx, locationKey, location)
 		updateUsage(tx, ancestors, getUsage(tx, file), usage{})
 	} else {
 		return false
@@ -119,9 +133,9 @@ func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item)
 
 // resetTurnover clears the sums of the quotas at and below path.
 func resetTurnover(tx *state.Tx, path string) {
-	for key := range quotaTurnover.ScanPrefix(tx, newQuotaKey(strings.TrimSuffix(path, "/"))) {
+	for key, row := range quotaTurnover.ScanPrefix(tx, newQuotaKey(strings.TrimSuffix(path, "/"))) {
 		if limits.ContainsPath(path, key.Text(0)) {
-			quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{ResetRevision: tx.Revision()})
+			quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{ResetRevision: tx.Revision(), SnapshotBytes: row.SnapshotBytes})
 		}
 	}
 }

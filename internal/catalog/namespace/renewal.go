@@ -55,7 +55,11 @@ func findRefusedPins(reader state.Reader, command *catalogpb.RenewLease) []uint6
 	}
 	heldPins := pins.Get(reader, state.NewKey(command.Request.Lease)).GetVersions()
 	return slices.DeleteFunc(subtractSorted(sortPins(command.Request), heldPins), func(version uint64) bool {
-		return versions.Has(reader, state.NewKey(version)) && !isVersionForbidden(reader, permissions, version)
+		if versions.Has(reader, state.NewKey(version)) {
+			return !isVersionForbidden(reader, permissions, version)
+		}
+		row := snapshots.Get(reader, state.NewKey(version))
+		return row != nil && permissions.IsVisible(row.Path)
 	})
 }
 

@@ -18,10 +18,11 @@ import (
 // at most what those commits have brought there, plus the quota, which was all that was there before. The first bound
 // is loose for clones, and the second for data that moves on. Both sums fall as the commits' records are purged.
 
-// estimateRetainedBytes returns the lower of the two bounds.
+// estimateRetainedBytes returns the lower of the two bounds, plus what snapshots hold beyond the retention.
 func estimateRetainedBytes(reader state.Reader, quota *protocol.Quota) uint64 {
 	row := quotaTurnover.Get(reader, newQuotaKey(quota.Path))
-	return min(row.GetDisplacedBytes(), addSaturated(row.GetArrivedBytes(), quota.GetLimitBytes()))
+	bound := min(row.GetDisplacedBytes(), addSaturated(row.GetArrivedBytes(), quota.GetLimitBytes()))
+	return addSaturated(bound, row.GetSnapshotBytes())
 }
 
 func computeRetainedLimit(reader state.Reader, quota *protocol.Quota) uint64 {
@@ -47,9 +48,10 @@ func checkRetainedBytes(reader state.Reader, quota *protocol.Quota) error {
 	current := GetSettings(reader)
 	return errcode.QuotaExceeded.Errorf("%q retains %s of replaced and deleted versions, more than "+
 		"retained_quota_factor=%d times its quota of %s: it accepts new data again as they pass retention=%s, or "+
-		"after an administrator purges that whole path",
+		"after an administrator purges that whole path. Snapshots hold %s of them",
 		quota.Path, units.FormatSize(int64(retainedBytes)), current.RetainedQuotaFactor,
-		units.FormatSize(int64(quota.GetLimitBytes())), units.FormatDuration(current.Retention))
+		units.FormatSize(int64(quota.GetLimitBytes())), units.FormatDuration(current.Retention),
+		units.FormatSize(int64(quotaTurnover.Get(reader, newQuotaKey(quota.Path)).GetSnapshotBytes())))
 }
 
 // minKeptLimit lets a small quota keep several refused uploads.
@@ -165,6 +167,7 @@ func addTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover) {
 		DisplacedBytes: addSaturated(row.GetDisplacedBytes(), charge.DisplacedBytes),
 		KeptBytes:      addSaturated(row.GetKeptBytes(), charge.KeptBytes),
 		ResetRevision:  row.GetResetRevision(),
+		SnapshotBytes:  row.GetSnapshotBytes(),
 	})
 }
 
@@ -178,7 +181,11 @@ func refundTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover, revision uint
 	row.ArrivedBytes -= min(row.ArrivedBytes, charge.ArrivedBytes)
 	row.DisplacedBytes -= min(row.DisplacedBytes, charge.DisplacedBytes)
 	row.KeptBytes -= min(row.KeptBytes, charge.KeptBytes)
-	if max(row.ArrivedBytes, row.DisplacedBytes, row.KeptBytes) > 0 {
+	storeTurnover(tx, key, row)
+}
+
+func storeTurnover(tx *state.Tx, key state.Key, row *catalogpb.QuotaTurnover) {
+	if max(row.ArrivedBytes, row.DisplacedBytes, row.KeptBytes, row.SnapshotBytes) > 0 {
 		quotaTurnover.Put(tx, key, row)
 	} else {
 		quotaTurnover.Delete(tx, key)

@@ -26,6 +26,9 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.LookupResponse, error) {
 		history := newPeerHistory(ctx, reader)
 		permissions := history.permissions
+		if request.View != nil {
+			return lookUpInView(reader, permissions, request)
+		}
 		resolve := resolveVisiblePath
 		if request.Version != 0 {
 			// A directory that is only visible may have replaced a file.
@@ -65,6 +68,9 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 			return newPeerHistory(ctx, reader).listDirectory(request)
 		}
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		if request.View != nil {
+			return listViewDirectory(reader, permissions, request)
+		}
 		directory, err := resolveDirectory(reader, permissions, request.Path)
 		if err != nil {
 			return nil, err

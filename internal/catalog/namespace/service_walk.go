@@ -59,14 +59,14 @@ type walkPosition struct {
 	version uint64
 }
 
-func (w *versionWalk) encodeToken(version uint64) []byte {
-	return append(binary.AppendUvarint(nil, version), limits.JoinPath(w.names)...)
+func encodeWalkToken(names []string, version uint64) []byte {
+	return append(binary.AppendUvarint(nil, version), limits.JoinPath(names)...)
 }
 
 // decodeWalkToken returns the position of token relative to its ancestor at depth.
 func decodeWalkToken(token []byte, depth int) (walkPosition, error) {
 	version, length := binary.Uvarint(token)
-	names := strings.Split(string(token[max(length, 0):]), "/")[1:]
+	names := strings.FieldsFunc(string(token[max(length, 0):]), func(character rune) bool { return character == '/' })
 	if length <= 0 || len(names) < depth {
 		return walkPosition{}, errcode.InvalidArgument.Errorf("page token of %d bytes is malformed", len(token))
 	}
@@ -135,14 +135,14 @@ func (w *versionWalk) visitFiles(root *storedEntry, visit func(*storedEntry) boo
 func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion uint64) []byte {
 	w.pathCount++
 	if w.pathCount > pageEntryCount {
-		return w.encodeToken(0)
+		return encodeWalkToken(w.names, 0)
 	}
 	for entry, file := range w.scanVersions(inodes, firstVersion) {
 		if file.Type != fileType {
 			continue
 		}
 		if !w.page.addFile(limits.JoinPath(w.names), file) {
-			return w.encodeToken(file.Version)
+			return encodeWalkToken(w.names, file.Version)
 		}
 		if w.observeFile != nil && file.Version == entry.file.Version {
 			w.observeFile(entry)

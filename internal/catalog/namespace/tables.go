@@ -41,6 +41,15 @@ var (
 	changeLogStart = state.NewTable[catalogpb.ChangeLogStart](203) // none
 	changeIndex    = state.NewTable[catalogpb.ChangeIndexRow](205) // bucket, last position of the range
 	quotaTurnover  = state.NewTable[catalogpb.QuotaTurnover](207)  // path
+
+	snapshots           = state.NewTable[catalogpb.SnapshotRow](210)       // snapshot
+	snapshotRoots       = state.NewTable[protocol.FileInfo](211)           // snapshot
+	snapshotDirectories = state.NewTable[catalogpb.SnapshotDirectory](212) // directory inode
+	snapshotPaths       = state.NewTable[protocol.Empty](213)              // see newSnapshotPathKey
+	snapshotNames       = state.NewTable[catalogpb.SnapshotReference](214) // directory inode, name
+	heldRows            = state.NewTable[catalogpb.HeldRow](215)           // snapshot, a new ID
+	heldVersions        = state.NewTable[catalogpb.HeldVersion](216)       // see newHeldVersionKey
+	snapshotSummary     = state.NewTable[catalogpb.SnapshotSummary](219)   // none
 )
 
 // The queues. Each comment gives the key.
@@ -50,7 +59,8 @@ var (
 	rootQueue  = newQueue(22) // purged revision, version
 	dirtyQueue = newQueue(23) // cycle, family
 
-	releaseQueue = newQueue(209) // epoch from which the version is retired early, version
+	releaseQueue = newQueue(209) // epoch that every lease must have observed; version, snapshot or a new ID
+	expiryQueue  = newQueue(218) // last epoch of the snapshot, snapshot
 )
 
 // The counters.

@@ -32,6 +32,7 @@ func listShortQueues(reader state.Reader) []limitedQueue {
 		{leaseQueue, GetEpoch(reader)},
 		{dirtyQueue, dirtyTrimmedBefore.Get(reader)},
 		{rootQueue, cmp.Or(markingRevision.Get(reader), reader.Revision())},
+		{expiryQueue, GetEpoch(reader)},
 		{releaseQueue, minimumObservedEpoch.Get(reader)},
 	}
 }
@@ -57,7 +58,7 @@ func findOldestDuePurge(reader state.Reader) (epoch uint64, ok bool) {
 }
 
 func applyRunTasks(tx *state.Tx, command *catalogpb.RunTasks) (*catalogpb.RunTasksResponse, error) {
-	batch := &taskBatch{tx: tx, rowLimit: int(command.RowLimit)}
+	batch := &taskBatch{tx: tx, rowLimit: int(command.RowLimit), holders: newHolderSearch(tx)}
 	for _, q := range listShortQueues(tx) {
 		q.drain(tx, q.limit, batch.runTask)
 	}
@@ -73,6 +74,8 @@ type taskBatch struct {
 	tx       *state.Tx
 	rowCount int
 	rowLimit int
+	// holders is nil if there is no snapshot.
+	holders *holderSearch
 }
 
 func (b *taskBatch) isFull() bool { return b.rowCount >= b.rowLimit }
@@ -86,19 +89,25 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	switch task.Kind {
 	case catalogpb.Task_NONE:
 	case catalogpb.Task_PURGE_VERSION:
-		expireVersion(b.tx, subject)
+		b.expireVersion(subject, deletion{})
 	case catalogpb.Task_PURGE_RETIRED_VERSION:
 		// A version that was already waiting for its last pin may be gone.
 		if row := versions.Get(b.tx, state.NewKey(subject)); row != nil {
-			purgeVersion(b.tx, subject, row)
+			b.releaseVersion(subject, row)
 		}
 	case catalogpb.Task_DELETE_LOCATION:
 		locations.Delete(b.tx, task.Key)
 	case catalogpb.Task_PURGE_TRASH_ENTRY:
-		purgeTrashEntry(b.tx, position, task.Key)
+		b.purgeTrashEntry(position, task.Key)
 	case catalogpb.Task_PURGE_DIRECTORY:
-		end := state.NewKey(state.Key(task.Key).Uint64(0) + 1)
-		return deleteRange(b, entries, task, end, func(file *protocol.FileInfo) { purgeInode(b.tx, position, file) })
+		return b.purgeDirectory(position, task)
+	case catalogpb.Task_EXPIRE_SNAPSHOT:
+		removeSnapshot(b.tx, subject)
+	case catalogpb.Task_RELEASE_SNAPSHOT:
+		return b.releaseSnapshot(subject, task)
+	case catalogpb.Task_SEARCH_HOLDER:
+		b.resumeSearch(task.HeldRow)
+		updateSnapshotSummary(b.tx, func(summary *catalogpb.SnapshotSummary) { summary.Count-- })
 	case catalogpb.Task_RELEASE_PINS:
 		heldPins := pins.Get(b.tx, state.NewKey(subject)).GetVersions()
 		releasedCount := min(len(heldPins), b.rowLimit-b.rowCount)
@@ -108,7 +117,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	case catalogpb.Task_DELETE_LEASE:
 		endedLeases.Delete(b.tx, state.NewKey(subject))
 		_, end := block.LeaseID(subject).Transactions()
-		return deleteRange(b, results, task, state.NewKey(uint64(end)), func(*catalogpb.Result) {})
+		return deleteRange(b, results, task, state.NewKey(uint64(end)), func(state.Key, *catalogpb.Result) {})
 	case catalogpb.Task_DELETE_VERSION_ROOT:
 		versionRoots.Delete(b.tx, task.Key)
 	case catalogpb.Task_DELETE_CHANGE_INDEX:
@@ -120,7 +129,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 // deleteRange deletes the rows from task.Key to end and passes each to onDelete. If the batch fills first, it advances
 // task.Key and returns false.
 func deleteRange[Row any](
-	batch *taskBatch, table state.Table[Row], task *catalogpb.Task, end state.Key, onDelete func(*Row),
+	batch *taskBatch, table state.Table[Row], task *catalogpb.Task, end state.Key, onDelete func(state.Key, *Row),
 ) bool {
 	for key, row := range table.Scan(batch.tx, task.Key, end) {
 		if batch.isFull() {
@@ -129,43 +138,76 @@ func deleteRange[Row any](
 		}
 		batch.rowCount++
 		table.Delete(batch.tx, key)
-		onDelete(row)
+		onDelete(key, row)
 	}
 	return true
 }
 
+// deletion describes the removal of an entry, or of its nearest deleted ancestor.
+type deletion struct {
+	epoch uint64
+	// revision is 0 if no snapshot can contain the entry. Otherwise path is the entry's at that revision.
+	revision uint64
+	path     string
+}
+
 // purgeTrashEntry does nothing if the entry has been restored.
-func purgeTrashEntry(tx *state.Tx, deletedEpoch uint64, key state.Key) {
-	if row := deleteTrashRow(tx, key); row != nil {
-		purgeInode(tx, deletedEpoch, row.File)
+func (b *taskBatch) purgeTrashEntry(deletedEpoch uint64, key state.Key) {
+	if row := deleteTrashRow(b.tx, key); row != nil {
+		deleted := deletion{epoch: deletedEpoch}
+		if b.holders != nil {
+			deleted.revision, deleted.path = row.DeletedRevision, row.Path
+		}
+		b.purgeInode(row.File, deleted)
 	}
 }
 
-// purgeInode purges an inode that was deleted in deletedEpoch and whose entry is gone. Its superseded versions and
-// its children in the trash have tasks of their own.
-func purgeInode(tx *state.Tx, deletedEpoch uint64, file *protocol.FileInfo) {
-	locations.Delete(tx, state.NewKey(file.Inode))
-	refundMetadata(tx, file)
-	switch file.Type {
-	case fileType:
-		expireVersion(tx, file.Version)
-	case directoryType:
-		directoryUsage.Delete(tx, state.NewKey(file.Inode))
-		queueDirectoryPurge(tx, deletedEpoch, file.Inode)
-	}
-}
-
-func queueDirectoryPurge(tx *state.Tx, deletedEpoch, inode uint64) {
-	// A new ID sorts after every task of deletedEpoch, and so after the queue's cursor.
-	purgeQueue.push(tx, deletedEpoch, lastID.Increment(tx), &catalogpb.Task{
-		Kind: catalogpb.Task_PURGE_DIRECTORY, Key: state.NewKey(inode),
+// purgeDirectory purges the entries of a deleted directory, and reports whether none remains.
+func (b *taskBatch) purgeDirectory(deletedEpoch uint64, task *catalogpb.Task) bool {
+	end := state.NewKey(state.Key(task.Key).Uint64(0) + 1)
+	return deleteRange(b, entries, task, end, func(key state.Key, file *protocol.FileInfo) {
+		deleted := deletion{epoch: deletedEpoch}
+		if task.DeletedRevision != 0 && b.holders != nil {
+			deleted.revision, deleted.path = task.DeletedRevision, task.DeletedPath+"/"+key.Text(1)
+			b.keepDeletedEntry(key, file, deleted.revision)
+		}
+		b.purgeInode(file, deleted)
 	})
 }
 
-// expireVersion purges a version whose retention has passed, unless the purge command has taken it over.
-func expireVersion(tx *state.Tx, version uint64) {
-	if row := versions.Get(tx, state.NewKey(version)); row != nil && !row.IsRetiredEarly {
-		purgeVersion(tx, version, row)
+// purgeInode purges an inode whose entry is gone. Its superseded versions and its children in the trash have tasks of
+// their own.
+func (b *taskBatch) purgeInode(file *protocol.FileInfo, deleted deletion) {
+	if deleted.revision != 0 {
+		b.keepDeletedLocation(file.Inode, deleted.revision)
+	}
+	locations.Delete(b.tx, state.NewKey(file.Inode))
+	refundMetadata(b.tx, file)
+	switch file.Type {
+	case fileType:
+		b.expireVersion(file.Version, deleted)
+	case directoryType:
+		directoryUsage.Delete(b.tx, state.NewKey(file.Inode))
+		queueDirectoryPurge(b.tx, file.Inode, deleted)
+	}
+}
+
+func queueDirectoryPurge(tx *state.Tx, inode uint64, deleted deletion) {
+	// A new ID sorts after every task of that epoch, and so after the queue's cursor.
+	purgeQueue.push(tx, deleted.epoch, lastID.Increment(tx), &catalogpb.Task{
+		Kind: catalogpb.Task_PURGE_DIRECTORY, Key: state.NewKey(inode),
+		DeletedRevision: deleted.revision, DeletedPath: deleted.path,
+	})
+}
+
+// expireVersion releases a version whose retention has passed, unless the purge command has taken it over. deleted is
+// zero for a superseded version.
+func (b *taskBatch) expireVersion(version uint64, deleted deletion) {
+	if row := versions.Get(b.tx, state.NewKey(version)); row != nil && !row.IsRetiredEarly {
+		if deleted.revision != 0 {
+			row.EndRevision, row.Path = deleted.revision, deleted.path
+		}
+		b.releaseVersion(version, row)
 	}
 }
 

@@ -27,7 +27,7 @@ func isVersionRetained(reader state.Reader, version uint64) bool {
 
 // isRowRetained is also true for the newest version of an inode, unless the purge command has retired it.
 func isRowRetained(reader state.Reader, row *catalogpb.Version) bool {
-	return row != nil && !row.IsRetiredEarly &&
+	return row != nil && !row.IsRetiredEarly && !row.IsHeld &&
 		(row.SupersededEpoch == 0 || row.SupersededEpoch >= retiredBefore.Get(reader))
 }
 

@@ -63,6 +63,21 @@ func (s *Session) PinVersion(file *protocol.FileInfo) *Pin {
 	return s.addPin(file, limits.MaxPinsPerLease-s.reservedPinCount)
 }
 
+// PinContainedVersion pins a version of the snapshot that p holds. It returns nil if p may no longer protect that, or
+// at the limit on pins.
+func (p *Pin) PinContainedVersion(file *protocol.FileInfo) *Pin {
+	s := p.session
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.getCurrentLease(); current == nil || s.mayHaveExpired(current) || !p.isHeld() {
+		return nil
+	}
+	if pin := s.addPin(file, limits.MaxPinsPerLease-s.reservedPinCount); pin.isHeld() {
+		return pin
+	}
+	return nil
+}
+
 // ReservePins guarantees pinCount calls of PinReservedVersion until release is called.
 func (s *Session) ReservePins(pinCount int) (release func(), err error) {
 	s.mutex.Lock()

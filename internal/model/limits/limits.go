@@ -54,6 +54,10 @@ const (
 const (
 	MaxGrantsPerUser = 1024
 	MaxQuotas        = 10_000
+
+	// MaxSnapshotsPerDirectory applies to the snapshots of writers, and separately to those of readers.
+	MaxSnapshotsPerDirectory = 4096
+	MaxSnapshotSchedules     = 10_000
 )
 
 // Check returns errcode.LimitExceeded if value is above limit. The message calls the value quantity.

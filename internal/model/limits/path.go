@@ -80,3 +80,12 @@ func ContainsPath(ancestor, path string) bool {
 	remainder, ok := strings.CutPrefix(path, ancestor)
 	return ok && (remainder == "" || remainder[0] == '/' || ancestor == "/")
 }
+
+// CheckSnapshotName requires a valid file name.
+func CheckSnapshotName(name string) error {
+	if names, err := SplitPath("/" + name); err != nil || len(names) != 1 || names[0] != name {
+		return errcode.InvalidArgument.Errorf("snapshot name %q is invalid: expected a file name of 1 to %d bytes of "+
+			`UTF-8, without "/" and NUL, other than "." and ".."`, name, MaxNameLength)
+	}
+	return nil
+}

@@ -1098,12 +1098,16 @@ func (x *MergeRequest) GetUploadedBytes() uint64 {
 
 // CloneDirectoryRequest copies a directory as of one catalog revision. The destination must be absent.
 type CloneDirectoryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attempt       *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	SourcePath    string                 `protobuf:"bytes,2,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
-	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Attempt    *Attempt               `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	SourcePath string                 `protobuf:"bytes,2,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	Path       string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	// Selects a past revision for source_path.
+	View *View `protobuf:"bytes,4,opt,name=view,proto3" json:"view,omitempty"`
+	// With view, a directory at path moves to the trash.
+	ReplacesDirectory bool `protobuf:"varint,5,opt,name=replaces_directory,json=replacesDirectory,proto3" json:"replaces_directory,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CloneDirectoryRequest) Reset() {
@@ -1155,6 +1159,20 @@ func (x *CloneDirectoryRequest) GetPath() string {
 		return x.Path
 	}
 	return ""
+}
+
+func (x *CloneDirectoryRequest) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
+func (x *CloneDirectoryRequest) GetReplacesDirectory() bool {
+	if x != nil {
+		return x.ReplacesDirectory
+	}
+	return false
 }
 
 // ResolveTransactionRequest returns the committed result, or closes the transaction and returns a refusal.
@@ -1290,12 +1308,14 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\x12#\n" +
 	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\x12#\n" +
 	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\x12%\n" +
-	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\"y\n" +
+	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\"\xcc\x01\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +
 	"sourcePath\x12\x12\n" +
-	"\x04path\x18\x03 \x01(\tR\x04path\"=\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\x12\"\n" +
+	"\x04view\x18\x04 \x01(\v2\x0e.cowstore.ViewR\x04view\x12-\n" +
+	"\x12replaces_directory\x18\x05 \x01(\bR\x11replacesDirectory\"=\n" +
 	"\x19ResolveTransactionRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransactionB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
@@ -1337,6 +1357,7 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*TreeNode)(nil),                  // 21: cowstore.TreeNode
 	(*Error)(nil),                     // 22: cowstore.Error
 	(*FileInfo)(nil),                  // 23: cowstore.FileInfo
+	(*View)(nil),                      // 24: cowstore.View
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1362,11 +1383,12 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	9,  // 20: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
 	12, // 21: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
 	9,  // 22: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	24, // 23: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }

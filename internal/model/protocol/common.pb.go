@@ -231,6 +231,7 @@ type Settings struct {
 	UserLeaseLimit      uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
 	DirectTransferSize  uint64 `protobuf:"varint,11,opt,name=direct_transfer_size,json=directTransferSize,proto3" json:"direct_transfer_size,omitempty"`
 	RetainedQuotaFactor uint64 `protobuf:"varint,15,opt,name=retained_quota_factor,json=retainedQuotaFactor,proto3" json:"retained_quota_factor,omitempty"`
+	ReaderSnapshotLimit uint64 `protobuf:"varint,30,opt,name=reader_snapshot_limit,json=readerSnapshotLimit,proto3" json:"reader_snapshot_limit,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -345,6 +346,13 @@ func (x *Settings) GetDirectTransferSize() uint64 {
 func (x *Settings) GetRetainedQuotaFactor() uint64 {
 	if x != nil {
 		return x.RetainedQuotaFactor
+	}
+	return 0
+}
+
+func (x *Settings) GetReaderSnapshotLimit() uint64 {
+	if x != nil {
+		return x.ReaderSnapshotLimit
 	}
 	return 0
 }
@@ -490,7 +498,7 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"block_size\x18\x03 \x01(\rR\tblockSize\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\rR\x06height\x12\x16\n" +
 	"\x06fanout\x18\x05 \x01(\rR\x06fanout\x12\x16\n" +
-	"\x06family\x18\x06 \x01(\x04R\x06family\"\xdf\x03\n" +
+	"\x06family\x18\x06 \x01(\x04R\x06family\"\x93\x04\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x01 \x01(\rR\tblockSize\x12%\n" +
@@ -505,7 +513,8 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"\x10user_lease_limit\x18\n" +
 	" \x01(\x04R\x0euserLeaseLimit\x120\n" +
 	"\x14direct_transfer_size\x18\v \x01(\x04R\x12directTransferSize\x122\n" +
-	"\x15retained_quota_factor\x18\x0f \x01(\x04R\x13retainedQuotaFactor\"9\n" +
+	"\x15retained_quota_factor\x18\x0f \x01(\x04R\x13retainedQuotaFactor\x122\n" +
+	"\x15reader_snapshot_limit\x18\x1e \x01(\x04R\x13readerSnapshotLimit\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x01\n" +

@@ -204,6 +204,13 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReaderSnapshotLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReaderSnapshotLimit))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RetainedQuotaFactor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedQuotaFactor))
 		i--
@@ -484,6 +491,9 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.RetainedQuotaFactor != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedQuotaFactor))
+	}
+	if m.ReaderSnapshotLimit != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReaderSnapshotLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1171,6 +1181,25 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RetainedQuotaFactor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReaderSnapshotLimit", wireType)
+			}
+			m.ReaderSnapshotLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReaderSnapshotLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -396,6 +396,69 @@ func (x *ExtendedAttribute) GetValue() []byte {
 	return nil
 }
 
+// View selects the namespace as of a past revision. Only OpenView returns one, so every replica knows the fields.
+type View struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// 0 for the whole namespace at a time.
+	Snapshot uint64 `protobuf:"varint,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The path under which requests and responses name the snapshot's directory, wherever that moves.
+	Path          string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *View) Reset() {
+	*x = View{}
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *View) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*View) ProtoMessage() {}
+
+func (x *View) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use View.ProtoReflect.Descriptor instead.
+func (*View) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *View) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *View) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *View) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
 type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -406,14 +469,16 @@ type LookupRequest struct {
 	// Replicas of v0.2.0 and earlier ignore the remaining fields.
 	IncludesLastRename bool `protobuf:"varint,10,opt,name=includes_last_rename,json=includesLastRename,proto3" json:"includes_last_rename,omitempty"`
 	// An earlier version of the file. If a later one of its family has its identity, that file's path replaces path.
-	MovedFile     *FileInfo `protobuf:"bytes,11,opt,name=moved_file,json=movedFile,proto3" json:"moved_file,omitempty"`
+	MovedFile *FileInfo `protobuf:"bytes,11,opt,name=moved_file,json=movedFile,proto3" json:"moved_file,omitempty"`
+	// Excludes every field but path.
+	View          *View `protobuf:"bytes,30,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +490,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +503,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LookupRequest) GetPath() string {
@@ -476,6 +541,13 @@ func (x *LookupRequest) GetMovedFile() *FileInfo {
 	return nil
 }
 
+func (x *LookupRequest) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -492,7 +564,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +576,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +589,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookupResponse) GetFile() *FileInfo {
@@ -568,7 +640,7 @@ type RenameRecord struct {
 
 func (x *RenameRecord) Reset() {
 	*x = RenameRecord{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +652,7 @@ func (x *RenameRecord) String() string {
 func (*RenameRecord) ProtoMessage() {}
 
 func (x *RenameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +665,7 @@ func (x *RenameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRecord.ProtoReflect.Descriptor instead.
 func (*RenameRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RenameRecord) GetRevision() uint64 {
@@ -623,14 +695,17 @@ type ListRequest struct {
 	Names     []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
 	MaxLength uint32   `protobuf:"varint,5,opt,name=max_length,json=maxLength,proto3" json:"max_length,omitempty"`
 	// ListFamilyVersions takes this in place of a path.
-	Family        uint64 `protobuf:"varint,8,opt,name=family,proto3" json:"family,omitempty"`
+	Family uint64 `protobuf:"varint,8,opt,name=family,proto3" json:"family,omitempty"`
+	// For ListDirectory, which then uses only path and page_token, and fills extended_attributes. A page may be empty
+	// although more follow. Only in a snapshot does a root have its pointer.
+	View          *View `protobuf:"bytes,30,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +717,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +730,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -700,6 +775,13 @@ func (x *ListRequest) GetFamily() uint64 {
 	return 0
 }
 
+func (x *ListRequest) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
+}
+
 type ListResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Files []*FileInfo            `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
@@ -711,7 +793,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +805,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +818,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListResponse) GetFiles() []*FileInfo {
@@ -771,7 +853,7 @@ type WaitForTurnRequest struct {
 
 func (x *WaitForTurnRequest) Reset() {
 	*x = WaitForTurnRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +865,7 @@ func (x *WaitForTurnRequest) String() string {
 func (*WaitForTurnRequest) ProtoMessage() {}
 
 func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +878,7 @@ func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitForTurnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WaitForTurnRequest) GetPath() string {
@@ -846,7 +928,7 @@ type TreeNode struct {
 
 func (x *TreeNode) Reset() {
 	*x = TreeNode{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +940,7 @@ func (x *TreeNode) String() string {
 func (*TreeNode) ProtoMessage() {}
 
 func (x *TreeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +953,7 @@ func (x *TreeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeNode.ProtoReflect.Descriptor instead.
 func (*TreeNode) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *TreeNode) GetFamily() uint64 {
@@ -931,7 +1013,11 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x10_remaining_bytes\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xd3\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"R\n" +
+	"\x04View\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1a\n" +
+	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x12\n" +
+	"\x04path\x18\x03 \x01(\tR\x04path\"\xf7\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
@@ -939,7 +1025,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x14includes_last_rename\x18\n" +
 	" \x01(\bR\x12includesLastRename\x121\n" +
 	"\n" +
-	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\"\xe7\x01\n" +
+	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\x12\"\n" +
+	"\x04view\x18\x1e \x01(\v2\x0e.cowstore.ViewR\x04view\"\xe7\x01\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x1a\n" +
@@ -951,7 +1038,7 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\"W\n" +
 	"\fRenameRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
-	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfterJ\x04\b\x02\x10\x03\"\xb8\x01\n" +
+	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfterJ\x04\b\x02\x10\x03\"\xdc\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -960,7 +1047,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1d\n" +
 	"\n" +
 	"max_length\x18\x05 \x01(\rR\tmaxLength\x12\x16\n" +
-	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
+	"\x06family\x18\b \x01(\x04R\x06family\x12\"\n" +
+	"\x04view\x18\x1e \x01(\v2\x0e.cowstore.ViewR\x04view\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xbf\x01\n" +
@@ -992,36 +1080,39 @@ func file_internal_model_protocol_files_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_model_protocol_files_proto_goTypes = []any{
 	(FileType)(0),              // 0: cowstore.FileType
 	(*FileInfo)(nil),           // 1: cowstore.FileInfo
 	(*WriteAccess)(nil),        // 2: cowstore.WriteAccess
 	(*ExtendedAttribute)(nil),  // 3: cowstore.ExtendedAttribute
-	(*LookupRequest)(nil),      // 4: cowstore.LookupRequest
-	(*LookupResponse)(nil),     // 5: cowstore.LookupResponse
-	(*RenameRecord)(nil),       // 6: cowstore.RenameRecord
-	(*ListRequest)(nil),        // 7: cowstore.ListRequest
-	(*ListResponse)(nil),       // 8: cowstore.ListResponse
-	(*WaitForTurnRequest)(nil), // 9: cowstore.WaitForTurnRequest
-	(*TreeNode)(nil),           // 10: cowstore.TreeNode
-	(*Root)(nil),               // 11: cowstore.Root
+	(*View)(nil),               // 4: cowstore.View
+	(*LookupRequest)(nil),      // 5: cowstore.LookupRequest
+	(*LookupResponse)(nil),     // 6: cowstore.LookupResponse
+	(*RenameRecord)(nil),       // 7: cowstore.RenameRecord
+	(*ListRequest)(nil),        // 8: cowstore.ListRequest
+	(*ListResponse)(nil),       // 9: cowstore.ListResponse
+	(*WaitForTurnRequest)(nil), // 10: cowstore.WaitForTurnRequest
+	(*TreeNode)(nil),           // 11: cowstore.TreeNode
+	(*Root)(nil),               // 12: cowstore.Root
 }
 var file_internal_model_protocol_files_proto_depIdxs = []int32{
 	0,  // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
-	11, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
+	12, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
 	3,  // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
 	2,  // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
 	1,  // 4: cowstore.LookupRequest.moved_file:type_name -> cowstore.FileInfo
-	1,  // 5: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
-	6,  // 6: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
-	10, // 7: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
-	1,  // 8: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	4,  // 5: cowstore.LookupRequest.view:type_name -> cowstore.View
+	1,  // 6: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
+	7,  // 7: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
+	11, // 8: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
+	4,  // 9: cowstore.ListRequest.view:type_name -> cowstore.View
+	1,  // 10: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
@@ -1037,7 +1128,7 @@ func file_internal_model_protocol_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_files_proto_rawDesc), len(file_internal_model_protocol_files_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

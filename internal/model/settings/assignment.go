@@ -19,9 +19,10 @@ const (
 	blockSizeName         = "block_size"
 	userMetadataLimitName = "user_metadata_limit"
 	userLeaseLimitName    = "user_lease_limit"
-	// DirectTransferSizeName and RetainedQuotaFactorName are settings of feature level 3.
+	// These are settings of feature level 3.
 	DirectTransferSizeName  = "direct_transfer_size"
 	RetainedQuotaFactorName = "retained_quota_factor"
+	ReaderSnapshotLimitName = "reader_snapshot_limit"
 )
 
 type durationField struct {
@@ -50,11 +51,12 @@ func (s Settings) List() []Assignment {
 	return append(assignments, Assignment{userMetadataLimitName, formatExactSize(s.UserMetadataLimit)},
 		Assignment{userLeaseLimitName, strconv.FormatUint(s.UserLeaseLimit, 10)},
 		Assignment{DirectTransferSizeName, formatExactSize(uint64(s.DirectTransferSize))},
-		Assignment{RetainedQuotaFactorName, strconv.FormatUint(s.RetainedQuotaFactor, 10)})
+		Assignment{RetainedQuotaFactorName, strconv.FormatUint(s.RetainedQuotaFactor, 10)},
+		Assignment{ReaderSnapshotLimitName, formatExactSize(s.ReaderSnapshotLimit)})
 }
 
 func formatExactSize(size uint64) string {
-	unitNames := []string{"B", "KiB", "MiB", "GiB"}
+	unitNames := []string{"B", "KiB", "MiB", "GiB", "TiB"}
 	index := min(bits.TrailingZeros64(size)/10, len(unitNames)-1)
 	return fmt.Sprint(size>>(10*index), unitNames[index])
 }
@@ -144,6 +146,10 @@ func (s *Settings) setValue(name, value string) error {
 		size, err := units.ParseSize(value)
 		s.UserMetadataLimit = uint64(size)
 		return err
+	case ReaderSnapshotLimitName:
+		size, err := units.ParseSize(value)
+		s.ReaderSnapshotLimit = uint64(size)
+		return err
 	case RetainedQuotaFactorName:
 		factor, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32)
 		if err != nil || factor == 0 {
@@ -171,6 +177,7 @@ func (s *Settings) setValue(name, value string) error {
 		}
 		names = append(names, field.name)
 	}
-	names = append(names, userMetadataLimitName, userLeaseLimitName, DirectTransferSizeName, RetainedQuotaFactorName)
+	names = append(names, userMetadataLimitName, userLeaseLimitName, DirectTransferSizeName, RetainedQuotaFactorName,
+		ReaderSnapshotLimitName)
 	return errcode.InvalidArgument.Errorf("unknown name, expected one of %s", strings.Join(names, ", "))
 }

@@ -23,6 +23,7 @@ const (
 	defaultUserMetadataLimit   = 64 << 30
 	defaultUserLeaseLimit      = 100_000
 	defaultRetainedQuotaFactor = 5
+	defaultReaderSnapshotLimit = 10 << 40
 	// At defaultDirectTransferSize, a proxy's hop takes about as much CPU time as a handshake.
 	defaultDirectTransferSize = 512 << 10
 	// MaxDirectTransferSize bounds the data of one request to a proxy.
@@ -45,6 +46,7 @@ type Settings struct {
 
 	DirectTransferSize  int
 	RetainedQuotaFactor uint64
+	ReaderSnapshotLimit uint64
 }
 
 // Default returns the settings of a production cluster.
@@ -64,6 +66,7 @@ func Default() Settings {
 
 		DirectTransferSize:  defaultDirectTransferSize,
 		RetainedQuotaFactor: defaultRetainedQuotaFactor,
+		ReaderSnapshotLimit: defaultReaderSnapshotLimit,
 	}
 }
 
@@ -84,6 +87,7 @@ func Decode(message *protocol.Settings) Settings {
 
 		DirectTransferSize:  int(cmp.Or(message.GetDirectTransferSize(), defaultDirectTransferSize)),
 		RetainedQuotaFactor: cmp.Or(message.GetRetainedQuotaFactor(), defaultRetainedQuotaFactor),
+		ReaderSnapshotLimit: cmp.Or(message.GetReaderSnapshotLimit(), defaultReaderSnapshotLimit),
 	}
 }
 
@@ -104,6 +108,7 @@ func (s Settings) Encode() *protocol.Settings {
 
 		DirectTransferSize:  omitDefault(uint64(s.DirectTransferSize), defaultDirectTransferSize),
 		RetainedQuotaFactor: omitDefault(s.RetainedQuotaFactor, defaultRetainedQuotaFactor),
+		ReaderSnapshotLimit: omitDefault(s.ReaderSnapshotLimit, defaultReaderSnapshotLimit),
 	}
 }
 
@@ -143,6 +148,8 @@ func (s Settings) validate() error {
 	case s.UserMetadataLimit == 0 || s.UserLeaseLimit == 0:
 		return invalid("user_metadata_limit=%d and user_lease_limit=%d must both be above 0",
 			s.UserMetadataLimit, s.UserLeaseLimit)
+	case s.ReaderSnapshotLimit == 0:
+		return invalid("reader_snapshot_limit=0 must be above 0")
 	case s.DirectTransferSize < 1 || s.DirectTransferSize > MaxDirectTransferSize:
 		return invalid("direct_transfer_size=%d must be from 1B to 16MiB", s.DirectTransferSize)
 	}

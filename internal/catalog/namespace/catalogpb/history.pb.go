@@ -276,7 +276,9 @@ type QuotaTurnover struct {
 	// In the table: the purge command has removed the records up to this revision from the sums.
 	ResetRevision uint64 `protobuf:"varint,4,opt,name=reset_revision,json=resetRevision,proto3" json:"reset_revision,omitempty"`
 	// Refused uploads that are kept as deleted entries. The other sums omit them.
-	KeptBytes     uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptBytes uint64 `protobuf:"varint,5,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// In the table: what writers' snapshots hold of the versions that were last current below the path.
+	SnapshotBytes uint64 `protobuf:"varint,6,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *QuotaTurnover) GetResetRevision() uint64 {
 func (x *QuotaTurnover) GetKeptBytes() uint64 {
 	if x != nil {
 		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *QuotaTurnover) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
 	}
 	return 0
 }
@@ -596,19 +605,511 @@ func (x *RetireVersions) GetPurgedPath() string {
 	return ""
 }
 
-type RetireVersions_Item struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// For the last version of a deleted file, one of these is the key of the row that has the file.
-	TrashKey      []byte `protobuf:"bytes,2,opt,name=trash_key,json=trashKey,proto3" json:"trash_key,omitempty"`
-	EntryKey      []byte `protobuf:"bytes,3,opt,name=entry_key,json=entryKey,proto3" json:"entry_key,omitempty"`
+// SnapshotRow is the part of a snapshot that is not in its directory's rows.
+type SnapshotRow struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Revision  uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	Name      string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	User      string                 `protobuf:"bytes,4,opt,name=user,proto3" json:"user,omitempty"`
+	// The directory's path at revision. Reading an entry needs a grant for it there, wherever the directory moves.
+	Path        string `protobuf:"bytes,5,opt,name=path,proto3" json:"path,omitempty"`
+	CreatedTime int64  `protobuf:"fixed64,6,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
+	ExpiryTime  int64  `protobuf:"fixed64,7,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// The position of its task in the expiry queue, or 0.
+	ExpiryEpoch uint64 `protobuf:"varint,8,opt,name=expiry_epoch,json=expiryEpoch,proto3" json:"expiry_epoch,omitempty"`
+	// The user had no write grant for the whole directory.
+	IsByReader  bool `protobuf:"varint,9,opt,name=is_by_reader,json=isByReader,proto3" json:"is_by_reader,omitempty"`
+	IsScheduled bool `protobuf:"varint,10,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	// The snapshot has no name any more, but still holds its rows.
+	IsRemoved bool `protobuf:"varint,11,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// Only pins prevent the release. Dropping the last one queues it again.
+	IsReleaseDeferred bool   `protobuf:"varint,12,opt,name=is_release_deferred,json=isReleaseDeferred,proto3" json:"is_release_deferred,omitempty"`
+	HeldBytes         uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SnapshotRow) Reset() {
+	*x = SnapshotRow{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotRow) ProtoMessage() {}
+
+func (x *SnapshotRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotRow.ProtoReflect.Descriptor instead.
+func (*SnapshotRow) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SnapshotRow) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotRow) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *SnapshotRow) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *SnapshotRow) GetCreatedTime() int64 {
+	if x != nil {
+		return x.CreatedTime
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetExpiryTime() int64 {
+	if x != nil {
+		return x.ExpiryTime
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetExpiryEpoch() uint64 {
+	if x != nil {
+		return x.ExpiryEpoch
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetIsByReader() bool {
+	if x != nil {
+		return x.IsByReader
+	}
+	return false
+}
+
+func (x *SnapshotRow) GetIsScheduled() bool {
+	if x != nil {
+		return x.IsScheduled
+	}
+	return false
+}
+
+func (x *SnapshotRow) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
+}
+
+func (x *SnapshotRow) GetIsReleaseDeferred() bool {
+	if x != nil {
+		return x.IsReleaseDeferred
+	}
+	return false
+}
+
+func (x *SnapshotRow) GetHeldBytes() uint64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return 0
+}
+
+// SnapshotDirectory is a directory that has snapshots at or below it. The row outlasts the directory.
+type SnapshotDirectory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The current or last location.
+	Parent uint64 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name   string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// The number of rows that have this one as their parent.
+	ChildCount    uint64        `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	ByWriters     *SnapshotList `protobuf:"bytes,4,opt,name=by_writers,json=byWriters,proto3" json:"by_writers,omitempty"`
+	ByReaders     *SnapshotList `protobuf:"bytes,5,opt,name=by_readers,json=byReaders,proto3" json:"by_readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *SnapshotDirectory) Reset() {
+	*x = SnapshotDirectory{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDirectory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDirectory) ProtoMessage() {}
+
+func (x *SnapshotDirectory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDirectory.ProtoReflect.Descriptor instead.
+func (*SnapshotDirectory) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SnapshotDirectory) GetParent() uint64 {
+	if x != nil {
+		return x.Parent
+	}
+	return 0
+}
+
+func (x *SnapshotDirectory) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotDirectory) GetChildCount() uint64 {
+	if x != nil {
+		return x.ChildCount
+	}
+	return 0
+}
+
+func (x *SnapshotDirectory) GetByWriters() *SnapshotList {
+	if x != nil {
+		return x.ByWriters
+	}
+	return nil
+}
+
+func (x *SnapshotDirectory) GetByReaders() *SnapshotList {
+	if x != nil {
+		return x.ByReaders
+	}
+	return nil
+}
+
+// SnapshotList has one revision for each ID, oldest first.
+type SnapshotList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint64               `protobuf:"fixed64,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	Revisions     []uint64               `protobuf:"fixed64,2,rep,packed,name=revisions,proto3" json:"revisions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotList) Reset() {
+	*x = SnapshotList{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotList) ProtoMessage() {}
+
+func (x *SnapshotList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotList.ProtoReflect.Descriptor instead.
+func (*SnapshotList) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SnapshotList) GetIds() []uint64 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *SnapshotList) GetRevisions() []uint64 {
+	if x != nil {
+		return x.Revisions
+	}
+	return nil
+}
+
+type SnapshotReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotReference) Reset() {
+	*x = SnapshotReference{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotReference) ProtoMessage() {}
+
+func (x *SnapshotReference) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotReference.ProtoReflect.Descriptor instead.
+func (*SnapshotReference) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SnapshotReference) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// SnapshotSummary exists while any row may be held.
+type SnapshotSummary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The snapshots whose release has not finished, and the SEARCH_HOLDER tasks.
+	Count       uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	ReaderCount uint64 `protobuf:"varint,2,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`
+	// No snapshot has a higher ID or revision.
+	LastId        uint64 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	LastRevision  uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	HeldBytes     uint64 `protobuf:"varint,5,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotSummary) Reset() {
+	*x = SnapshotSummary{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotSummary) ProtoMessage() {}
+
+func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotSummary.ProtoReflect.Descriptor instead.
+func (*SnapshotSummary) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SnapshotSummary) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *SnapshotSummary) GetReaderCount() uint64 {
+	if x != nil {
+		return x.ReaderCount
+	}
+	return 0
+}
+
+func (x *SnapshotSummary) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *SnapshotSummary) GetLastRevision() uint64 {
+	if x != nil {
+		return x.LastRevision
+	}
+	return 0
+}
+
+func (x *SnapshotSummary) GetHeldBytes() uint64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return 0
+}
+
+// HeldVersion is what a version that only snapshots keep is charged, and to whom.
+type HeldVersion struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// The part of size that the file's next version which is not purged may not share.
+	Bytes uint64 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	Size  uint64 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The user of a reader's snapshot, or else the quotas that covered the version's last path.
+	Reader     string   `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
+	QuotaPaths []string `protobuf:"bytes,5,rep,name=quota_paths,json=quotaPaths,proto3" json:"quota_paths,omitempty"`
+	// In the row of an inode alone: the number of its held versions.
+	Count         uint64 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HeldVersion) Reset() {
+	*x = HeldVersion{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldVersion) ProtoMessage() {}
+
+func (x *HeldVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
+func (*HeldVersion) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *HeldVersion) GetSnapshot() uint64 {
+	if x != nil {
+		return x.Snapshot
+	}
+	return 0
+}
+
+func (x *HeldVersion) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *HeldVersion) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *HeldVersion) GetReader() string {
+	if x != nil {
+		return x.Reader
+	}
+	return ""
+}
+
+func (x *HeldVersion) GetQuotaPaths() []string {
+	if x != nil {
+		return x.QuotaPaths
+	}
+	return nil
+}
+
+func (x *HeldVersion) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+type RetireVersions_Item struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// For the last version of a deleted file, one of these is the key of the row that has the file.
+	TrashKey []byte `protobuf:"bytes,2,opt,name=trash_key,json=trashKey,proto3" json:"trash_key,omitempty"`
+	EntryKey []byte `protobuf:"bytes,3,opt,name=entry_key,json=entryKey,proto3" json:"entry_key,omitempty"`
+	// The revision that deleted that file or its directory, and the file's path then.
+	DeletedRevision uint64 `protobuf:"varint,4,opt,name=deleted_revision,json=deletedRevision,proto3" json:"deleted_revision,omitempty"`
+	DeletedPath     string `protobuf:"bytes,5,opt,name=deleted_path,json=deletedPath,proto3" json:"deleted_path,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
 func (x *RetireVersions_Item) Reset() {
 	*x = RetireVersions_Item{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +1121,7 @@ func (x *RetireVersions_Item) String() string {
 func (*RetireVersions_Item) ProtoMessage() {}
 
 func (x *RetireVersions_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,6 +1158,20 @@ func (x *RetireVersions_Item) GetEntryKey() []byte {
 	return nil
 }
 
+func (x *RetireVersions_Item) GetDeletedRevision() uint64 {
+	if x != nil {
+		return x.DeletedRevision
+	}
+	return 0
+}
+
+func (x *RetireVersions_Item) GetDeletedPath() string {
+	if x != nil {
+		return x.DeletedPath
+	}
+	return ""
+}
+
 var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
@@ -684,14 +1199,15 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
-	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\xb7\x01\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\xde\x01\n" +
 	"\rQuotaTurnover\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
 	"\x0fdisplaced_bytes\x18\x03 \x01(\x04R\x0edisplacedBytes\x12%\n" +
 	"\x0ereset_revision\x18\x04 \x01(\x04R\rresetRevision\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\"@\n" +
+	"kept_bytes\x18\x05 \x01(\x04R\tkeptBytes\x12%\n" +
+	"\x0esnapshot_bytes\x18\x06 \x01(\x04R\rsnapshotBytes\"@\n" +
 	"\x0eChangeLogStart\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\"\xa2\x01\n" +
@@ -704,15 +1220,65 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\fIndexChanges\x12)\n" +
 	"\x10indexed_position\x18\x01 \x01(\x04R\x0findexedPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x124\n" +
-	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\xca\x01\n" +
+	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\x99\x02\n" +
 	"\x0eRetireVersions\x12;\n" +
 	"\x05items\x18\x01 \x03(\v2%.cowstore.catalog.RetireVersions.ItemR\x05items\x12\x1f\n" +
 	"\vpurged_path\x18\x02 \x01(\tR\n" +
-	"purgedPath\x1aZ\n" +
+	"purgedPath\x1a\xa8\x01\n" +
 	"\x04Item\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\ttrash_key\x18\x02 \x01(\fR\btrashKey\x12\x1b\n" +
-	"\tentry_key\x18\x03 \x01(\fR\bentryKeyBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\tentry_key\x18\x03 \x01(\fR\bentryKey\x12)\n" +
+	"\x10deleted_revision\x18\x04 \x01(\x04R\x0fdeletedRevision\x12!\n" +
+	"\fdeleted_path\x18\x05 \x01(\tR\vdeletedPath\"\x9d\x03\n" +
+	"\vSnapshotRow\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
+	"\x04user\x18\x04 \x01(\tR\x04user\x12\x12\n" +
+	"\x04path\x18\x05 \x01(\tR\x04path\x12!\n" +
+	"\fcreated_time\x18\x06 \x01(\x10R\vcreatedTime\x12\x1f\n" +
+	"\vexpiry_time\x18\a \x01(\x10R\n" +
+	"expiryTime\x12!\n" +
+	"\fexpiry_epoch\x18\b \x01(\x04R\vexpiryEpoch\x12 \n" +
+	"\fis_by_reader\x18\t \x01(\bR\n" +
+	"isByReader\x12!\n" +
+	"\fis_scheduled\x18\n" +
+	" \x01(\bR\visScheduled\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\v \x01(\bR\tisRemoved\x12.\n" +
+	"\x13is_release_deferred\x18\f \x01(\bR\x11isReleaseDeferred\x12\x1d\n" +
+	"\n" +
+	"held_bytes\x18\r \x01(\x04R\theldBytes\"\xde\x01\n" +
+	"\x11SnapshotDirectory\x12\x16\n" +
+	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
+	"\vchild_count\x18\x03 \x01(\x04R\n" +
+	"childCount\x12=\n" +
+	"\n" +
+	"by_writers\x18\x04 \x01(\v2\x1e.cowstore.catalog.SnapshotListR\tbyWriters\x12=\n" +
+	"\n" +
+	"by_readers\x18\x05 \x01(\v2\x1e.cowstore.catalog.SnapshotListR\tbyReaders\">\n" +
+	"\fSnapshotList\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1c\n" +
+	"\trevisions\x18\x02 \x03(\x06R\trevisions\"#\n" +
+	"\x11SnapshotReference\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa7\x01\n" +
+	"\x0fSnapshotSummary\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
+	"\freader_count\x18\x02 \x01(\x04R\vreaderCount\x12\x17\n" +
+	"\alast_id\x18\x03 \x01(\x04R\x06lastId\x12#\n" +
+	"\rlast_revision\x18\x04 \x01(\x04R\flastRevision\x12\x1d\n" +
+	"\n" +
+	"held_bytes\x18\x05 \x01(\x04R\theldBytes\"\xa2\x01\n" +
+	"\vHeldVersion\x12\x1a\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06reader\x18\x04 \x01(\tR\x06reader\x12\x1f\n" +
+	"\vquota_paths\x18\x05 \x03(\tR\n" +
+	"quotaPaths\x12\x14\n" +
+	"\x05count\x18\x06 \x01(\x04R\x05countBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_history_proto_rawDescOnce sync.Once
@@ -726,7 +1292,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeRecord)(nil),        // 0: cowstore.catalog.ChangeRecord
 	(*ChangeRecordTasks)(nil),   // 1: cowstore.catalog.ChangeRecordTasks
@@ -735,20 +1301,28 @@ var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeIndexRow)(nil),      // 4: cowstore.catalog.ChangeIndexRow
 	(*IndexChanges)(nil),        // 5: cowstore.catalog.IndexChanges
 	(*RetireVersions)(nil),      // 6: cowstore.catalog.RetireVersions
-	(*RetireVersions_Item)(nil), // 7: cowstore.catalog.RetireVersions.Item
-	(*protocol.Change)(nil),     // 8: cowstore.Change
+	(*SnapshotRow)(nil),         // 7: cowstore.catalog.SnapshotRow
+	(*SnapshotDirectory)(nil),   // 8: cowstore.catalog.SnapshotDirectory
+	(*SnapshotList)(nil),        // 9: cowstore.catalog.SnapshotList
+	(*SnapshotReference)(nil),   // 10: cowstore.catalog.SnapshotReference
+	(*SnapshotSummary)(nil),     // 11: cowstore.catalog.SnapshotSummary
+	(*HeldVersion)(nil),         // 12: cowstore.catalog.HeldVersion
+	(*RetireVersions_Item)(nil), // 13: cowstore.catalog.RetireVersions.Item
+	(*protocol.Change)(nil),     // 14: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
-	2, // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	8, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
-	2, // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	4, // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	7, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	2,  // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	14, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	2,  // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	4,  // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
+	13, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
+	9,  // 5: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
+	9,  // 6: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -762,7 +1336,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,21 +36,27 @@ const (
 	Task_DELETE_CHANGE_INDEX   Task_Kind = 7
 	Task_PURGE_RETIRED_VERSION Task_Kind = 8
 	Task_DELETE_LOCATION       Task_Kind = 9
+	Task_EXPIRE_SNAPSHOT       Task_Kind = 30
+	Task_RELEASE_SNAPSHOT      Task_Kind = 31
+	Task_SEARCH_HOLDER         Task_Kind = 32
 )
 
 // Enum value maps for Task_Kind.
 var (
 	Task_Kind_name = map[int32]string{
-		0: "NONE",
-		1: "PURGE_VERSION",
-		2: "PURGE_TRASH_ENTRY",
-		3: "PURGE_DIRECTORY",
-		4: "RELEASE_PINS",
-		5: "DELETE_LEASE",
-		6: "DELETE_VERSION_ROOT",
-		7: "DELETE_CHANGE_INDEX",
-		8: "PURGE_RETIRED_VERSION",
-		9: "DELETE_LOCATION",
+		0:  "NONE",
+		1:  "PURGE_VERSION",
+		2:  "PURGE_TRASH_ENTRY",
+		3:  "PURGE_DIRECTORY",
+		4:  "RELEASE_PINS",
+		5:  "DELETE_LEASE",
+		6:  "DELETE_VERSION_ROOT",
+		7:  "DELETE_CHANGE_INDEX",
+		8:  "PURGE_RETIRED_VERSION",
+		9:  "DELETE_LOCATION",
+		30: "EXPIRE_SNAPSHOT",
+		31: "RELEASE_SNAPSHOT",
+		32: "SEARCH_HOLDER",
 	}
 	Task_Kind_value = map[string]int32{
 		"NONE":                  0,
@@ -63,6 +69,9 @@ var (
 		"DELETE_CHANGE_INDEX":   7,
 		"PURGE_RETIRED_VERSION": 8,
 		"DELETE_LOCATION":       9,
+		"EXPIRE_SNAPSHOT":       30,
+		"RELEASE_SNAPSHOT":      31,
+		"SEARCH_HOLDER":         32,
 	}
 )
 
@@ -91,6 +100,55 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{10, 0}
+}
+
+type HeldRow_Kind int32
+
+const (
+	HeldRow_ENTRY    HeldRow_Kind = 0
+	HeldRow_LOCATION HeldRow_Kind = 1
+	HeldRow_VERSION  HeldRow_Kind = 2
+)
+
+// Enum value maps for HeldRow_Kind.
+var (
+	HeldRow_Kind_name = map[int32]string{
+		0: "ENTRY",
+		1: "LOCATION",
+		2: "VERSION",
+	}
+	HeldRow_Kind_value = map[string]int32{
+		"ENTRY":    0,
+		"LOCATION": 1,
+		"VERSION":  2,
+	}
+)
+
+func (x HeldRow_Kind) Enum() *HeldRow_Kind {
+	p := new(HeldRow_Kind)
+	*p = x
+	return p
+}
+
+func (x HeldRow_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HeldRow_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes[1].Descriptor()
+}
+
+func (HeldRow_Kind) Type() protoreflect.EnumType {
+	return &file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes[1]
+}
+
+func (x HeldRow_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HeldRow_Kind.Descriptor instead.
+func (HeldRow_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // EntryHeader has the fields of an entry's FileInfo that following a path needs.
@@ -159,8 +217,10 @@ type Location struct {
 	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	// The last rename of a file to this location, or over the file there, at feature level 3.
 	RenamedRevision uint64 `protobuf:"varint,6,opt,name=renamed_revision,json=renamedRevision,proto3" json:"renamed_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a directory: the last change at or below it that has left the change log, and that follows a snapshot of it.
+	SubtreeChangedRevision uint64 `protobuf:"varint,30,opt,name=subtree_changed_revision,json=subtreeChangedRevision,proto3" json:"subtree_changed_revision,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Location) Reset() {
@@ -231,6 +291,13 @@ func (x *Location) GetEndRevision() uint64 {
 func (x *Location) GetRenamedRevision() uint64 {
 	if x != nil {
 		return x.RenamedRevision
+	}
+	return 0
+}
+
+func (x *Location) GetSubtreeChangedRevision() uint64 {
+	if x != nil {
+		return x.SubtreeChangedRevision
 	}
 	return 0
 }
@@ -354,8 +421,12 @@ type Version struct {
 	EndRevision uint64 `protobuf:"varint,11,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	// The purge command has retired the version, and only its task purges it.
 	IsRetiredEarly bool `protobuf:"varint,12,opt,name=is_retired_early,json=isRetiredEarly,proto3" json:"is_retired_early,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The retention has ended, and a snapshot has or may have the version. Only its HeldRow purges it.
+	IsHeld bool `protobuf:"varint,30,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
+	// The bytes that the version which superseded this one still uses, from feature level 3 on.
+	SharedBytes   uint64 `protobuf:"varint,31,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Version) Reset() {
@@ -470,6 +541,20 @@ func (x *Version) GetIsRetiredEarly() bool {
 		return x.IsRetiredEarly
 	}
 	return false
+}
+
+func (x *Version) GetIsHeld() bool {
+	if x != nil {
+		return x.IsHeld
+	}
+	return false
+}
+
+func (x *Version) GetSharedBytes() uint64 {
+	if x != nil {
+		return x.SharedBytes
+	}
+	return 0
 }
 
 // VersionRoot is a row of the (family, version) index that garbage collection marks from.
@@ -842,7 +927,12 @@ type Task struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Task_Kind              `protobuf:"varint,1,opt,name=kind,proto3,enum=cowstore.catalog.Task_Kind" json:"kind,omitempty"`
 	// The row to delete, or the first remaining row of the range to delete.
-	Key           []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// For PURGE_DIRECTORY, if any snapshot exists: the revision of the deletion, and the directory's path then.
+	DeletedRevision uint64 `protobuf:"varint,30,opt,name=deleted_revision,json=deletedRevision,proto3" json:"deleted_revision,omitempty"`
+	DeletedPath     string `protobuf:"bytes,31,opt,name=deleted_path,json=deletedPath,proto3" json:"deleted_path,omitempty"`
+	// For SEARCH_HOLDER.
+	HeldRow       *HeldRow `protobuf:"bytes,32,opt,name=held_row,json=heldRow,proto3" json:"held_row,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -891,6 +981,124 @@ func (x *Task) GetKey() []byte {
 	return nil
 }
 
+func (x *Task) GetDeletedRevision() uint64 {
+	if x != nil {
+		return x.DeletedRevision
+	}
+	return 0
+}
+
+func (x *Task) GetDeletedPath() string {
+	if x != nil {
+		return x.DeletedPath
+	}
+	return ""
+}
+
+func (x *Task) GetHeldRow() *HeldRow {
+	if x != nil {
+		return x.HeldRow
+	}
+	return nil
+}
+
+// HeldRow is a past entry, a past location or a version whose retention has ended, and which a snapshot may contain.
+type HeldRow struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Kind  HeldRow_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=cowstore.catalog.HeldRow_Kind" json:"kind,omitempty"`
+	// In the table of its kind.
+	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The search for a snapshot starts at this inode: the version's file, or else the row's directory.
+	Inode uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The row was current in [start_revision, end_revision).
+	StartRevision uint64 `protobuf:"varint,4,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
+	// The search has excluded the revisions from this one on: for writers' snapshots, or then for readers'.
+	ExcludedRevision uint64 `protobuf:"varint,6,opt,name=excluded_revision,json=excludedRevision,proto3" json:"excluded_revision,omitempty"`
+	SearchesReaders  bool   `protobuf:"varint,7,opt,name=searches_readers,json=searchesReaders,proto3" json:"searches_readers,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *HeldRow) Reset() {
+	*x = HeldRow{}
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HeldRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HeldRow) ProtoMessage() {}
+
+func (x *HeldRow) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HeldRow.ProtoReflect.Descriptor instead.
+func (*HeldRow) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *HeldRow) GetKind() HeldRow_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return HeldRow_ENTRY
+}
+
+func (x *HeldRow) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HeldRow) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
+}
+
+func (x *HeldRow) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *HeldRow) GetEndRevision() uint64 {
+	if x != nil {
+		return x.EndRevision
+	}
+	return 0
+}
+
+func (x *HeldRow) GetExcludedRevision() uint64 {
+	if x != nil {
+		return x.ExcludedRevision
+	}
+	return 0
+}
+
+func (x *HeldRow) GetSearchesReaders() bool {
+	if x != nil {
+		return x.SearchesReaders
+	}
+	return false
+}
+
 // Cursor is a lower bound on a queue's keys, so that a scan does not start over deleted rows.
 type Cursor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -901,7 +1109,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1121,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1134,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Cursor) GetKey() []byte {
@@ -953,7 +1161,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1173,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1186,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Usage) GetLogicalBytes() uint64 {
@@ -1024,14 +1232,16 @@ type UserUsage struct {
 	// The catalog space of the inodes that the user owns, including deleted ones.
 	MetadataBytes uint64 `protobuf:"varint,2,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	// The live leases that were opened at feature level 2.
-	LeaseCount    uint64 `protobuf:"varint,3,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	LeaseCount uint64 `protobuf:"varint,3,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	// What only readers' snapshots hold, and is assigned to those of this user.
+	SnapshotBytes uint64 `protobuf:"varint,30,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UserUsage) Reset() {
 	*x = UserUsage{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1253,7 @@ func (x *UserUsage) String() string {
 func (*UserUsage) ProtoMessage() {}
 
 func (x *UserUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1266,7 @@ func (x *UserUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUsage.ProtoReflect.Descriptor instead.
 func (*UserUsage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *UserUsage) GetKeptBytes() uint64 {
@@ -1080,6 +1290,13 @@ func (x *UserUsage) GetLeaseCount() uint64 {
 	return 0
 }
 
+func (x *UserUsage) GetSnapshotBytes() uint64 {
+	if x != nil {
+		return x.SnapshotBytes
+	}
+	return 0
+}
+
 var File_internal_catalog_namespace_catalogpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
@@ -1087,14 +1304,15 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"/internal/catalog/namespace/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\"K\n" +
 	"\vEntryHeader\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\xc9\x01\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"\x83\x02\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
 	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\x12%\n" +
 	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
 	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12)\n" +
-	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\"\xf0\x01\n" +
+	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\x128\n" +
+	"\x18subtree_changed_revision\x18\x1e \x01(\x04R\x16subtreeChangedRevision\"\xf0\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
@@ -1104,7 +1322,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
 	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\x12)\n" +
-	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\x81\x03\n" +
+	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\xbd\x03\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -1119,7 +1337,9 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x04path\x18\n" +
 	" \x01(\tR\x04path\x12!\n" +
 	"\fend_revision\x18\v \x01(\x04R\vendRevision\x12(\n" +
-	"\x10is_retired_early\x18\f \x01(\bR\x0eisRetiredEarly\"\x85\x01\n" +
+	"\x10is_retired_early\x18\f \x01(\bR\x0eisRetiredEarly\x12\x17\n" +
+	"\ais_held\x18\x1e \x01(\bR\x06isHeld\x12!\n" +
+	"\fshared_bytes\x18\x1f \x01(\x04R\vsharedBytes\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
@@ -1144,10 +1364,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0eDirectoryClone\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12%\n" +
-	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xa1\x02\n" +
+	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xe3\x03\n" +
 	"\x04Task\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.cowstore.catalog.Task.KindR\x04kind\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\"\xd5\x01\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12)\n" +
+	"\x10deleted_revision\x18\x1e \x01(\x04R\x0fdeletedRevision\x12!\n" +
+	"\fdeleted_path\x18\x1f \x01(\tR\vdeletedPath\x124\n" +
+	"\bheld_row\x18  \x01(\v2\x19.cowstore.catalog.HeldRowR\aheldRow\"\x93\x02\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x11\n" +
 	"\rPURGE_VERSION\x10\x01\x12\x15\n" +
@@ -1158,7 +1381,22 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x13DELETE_VERSION_ROOT\x10\x06\x12\x17\n" +
 	"\x13DELETE_CHANGE_INDEX\x10\a\x12\x19\n" +
 	"\x15PURGE_RETIRED_VERSION\x10\b\x12\x13\n" +
-	"\x0fDELETE_LOCATION\x10\t\"\x1a\n" +
+	"\x0fDELETE_LOCATION\x10\t\x12\x13\n" +
+	"\x0fEXPIRE_SNAPSHOT\x10\x1e\x12\x14\n" +
+	"\x10RELEASE_SNAPSHOT\x10\x1f\x12\x11\n" +
+	"\rSEARCH_HOLDER\x10 \"\xb5\x02\n" +
+	"\aHeldRow\x122\n" +
+	"\x04kind\x18\x01 \x01(\x0e2\x1e.cowstore.catalog.HeldRow.KindR\x04kind\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12%\n" +
+	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
+	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12+\n" +
+	"\x11excluded_revision\x18\x06 \x01(\x04R\x10excludedRevision\x12)\n" +
+	"\x10searches_readers\x18\a \x01(\bR\x0fsearchesReaders\",\n" +
+	"\x04Kind\x12\t\n" +
+	"\x05ENTRY\x10\x00\x12\f\n" +
+	"\bLOCATION\x10\x01\x12\v\n" +
+	"\aVERSION\x10\x02\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"\xcd\x01\n" +
 	"\x05Usage\x12#\n" +
@@ -1166,13 +1404,14 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x12logical_bytes_high\x18\x02 \x01(\x04R\x10logicalBytesHigh\x12#\n" +
 	"\rmaximum_depth\x18\x03 \x01(\x04R\fmaximumDepth\x12%\n" +
 	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLength\x12%\n" +
-	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytes\"r\n" +
+	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytes\"\x99\x01\n" +
 	"\tUserUsage\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12%\n" +
 	"\x0emetadata_bytes\x18\x02 \x01(\x04R\rmetadataBytes\x12\x1f\n" +
 	"\vlease_count\x18\x03 \x01(\x04R\n" +
-	"leaseCountBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"leaseCount\x12%\n" +
+	"\x0esnapshot_bytes\x18\x1e \x01(\x04R\rsnapshotBytesBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_rows_proto_rawDescOnce sync.Once
@@ -1186,42 +1425,46 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_catalog_namespace_catalogpb_rows_proto_goTypes = []any{
 	(Task_Kind)(0),                // 0: cowstore.catalog.Task.Kind
-	(*EntryHeader)(nil),           // 1: cowstore.catalog.EntryHeader
-	(*Location)(nil),              // 2: cowstore.catalog.Location
-	(*TrashEntry)(nil),            // 3: cowstore.catalog.TrashEntry
-	(*Version)(nil),               // 4: cowstore.catalog.Version
-	(*VersionRoot)(nil),           // 5: cowstore.catalog.VersionRoot
-	(*Lease)(nil),                 // 6: cowstore.catalog.Lease
-	(*Pins)(nil),                  // 7: cowstore.catalog.Pins
-	(*Result)(nil),                // 8: cowstore.catalog.Result
-	(*Retirement)(nil),            // 9: cowstore.catalog.Retirement
-	(*DirectoryClone)(nil),        // 10: cowstore.catalog.DirectoryClone
-	(*Task)(nil),                  // 11: cowstore.catalog.Task
-	(*Cursor)(nil),                // 12: cowstore.catalog.Cursor
-	(*Usage)(nil),                 // 13: cowstore.catalog.Usage
-	(*UserUsage)(nil),             // 14: cowstore.catalog.UserUsage
-	(protocol.FileType)(0),        // 15: cowstore.FileType
-	(*protocol.FileInfo)(nil),     // 16: cowstore.FileInfo
-	(*protocol.Root)(nil),         // 17: cowstore.Root
-	(*protocol.CommitResult)(nil), // 18: cowstore.CommitResult
-	(*protocol.Attempt)(nil),      // 19: cowstore.Attempt
+	(HeldRow_Kind)(0),             // 1: cowstore.catalog.HeldRow.Kind
+	(*EntryHeader)(nil),           // 2: cowstore.catalog.EntryHeader
+	(*Location)(nil),              // 3: cowstore.catalog.Location
+	(*TrashEntry)(nil),            // 4: cowstore.catalog.TrashEntry
+	(*Version)(nil),               // 5: cowstore.catalog.Version
+	(*VersionRoot)(nil),           // 6: cowstore.catalog.VersionRoot
+	(*Lease)(nil),                 // 7: cowstore.catalog.Lease
+	(*Pins)(nil),                  // 8: cowstore.catalog.Pins
+	(*Result)(nil),                // 9: cowstore.catalog.Result
+	(*Retirement)(nil),            // 10: cowstore.catalog.Retirement
+	(*DirectoryClone)(nil),        // 11: cowstore.catalog.DirectoryClone
+	(*Task)(nil),                  // 12: cowstore.catalog.Task
+	(*HeldRow)(nil),               // 13: cowstore.catalog.HeldRow
+	(*Cursor)(nil),                // 14: cowstore.catalog.Cursor
+	(*Usage)(nil),                 // 15: cowstore.catalog.Usage
+	(*UserUsage)(nil),             // 16: cowstore.catalog.UserUsage
+	(protocol.FileType)(0),        // 17: cowstore.FileType
+	(*protocol.FileInfo)(nil),     // 18: cowstore.FileInfo
+	(*protocol.Root)(nil),         // 19: cowstore.Root
+	(*protocol.CommitResult)(nil), // 20: cowstore.CommitResult
+	(*protocol.Attempt)(nil),      // 21: cowstore.Attempt
 }
 var file_internal_catalog_namespace_catalogpb_rows_proto_depIdxs = []int32{
-	15, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
-	16, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
-	17, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
-	18, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
-	19, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
+	17, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
+	18, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
+	19, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
+	20, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
+	21, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
 	0,  // 5: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 6: cowstore.catalog.Task.held_row:type_name -> cowstore.catalog.HeldRow
+	1,  // 7: cowstore.catalog.HeldRow.kind:type_name -> cowstore.catalog.HeldRow.Kind
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_rows_proto_init() }
@@ -1234,8 +1477,8 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      2,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
