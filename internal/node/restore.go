@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -102,7 +103,8 @@ func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, 
 	defer file.Close()
 	content, err := backup.DecryptIfCopy(file, auth.KeyPair{Certificate: node.CA, Key: node.CAKey})
 	if err == nil {
-		r.Header, err = backup.Load(machine, content, node.ClusterID, cmp.Or(r.Survey, &backup.Survey{}).TermStarts)
+		r.Header, err = backup.Load(machine, content, filepath.Dir(path), node.ClusterID,
+			cmp.Or(r.Survey, &backup.Survey{}).TermStarts)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)

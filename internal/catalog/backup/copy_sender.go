@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
@@ -38,7 +39,7 @@ func (s *Service) CopyLocalBackups(ctx context.Context, caller rpc.Caller, autho
 	var sender copySender
 	for sched.Sleep(ctx, s.options.Scheduler, copyPollInterval) == nil {
 		newest := s.newestLocal.Load()
-		if newest == nil {
+		if newest == nil || s.computeAge(newest) >= localInterval {
 			continue
 		}
 		if newest.path != sender.path {
@@ -46,7 +47,7 @@ func (s *Service) CopyLocalBackups(ctx context.Context, caller rpc.Caller, autho
 		}
 		if len(sender.hasCopy) < block.ReplicaCount {
 			sender.addCopies(ctx)
-			s.copyCount.Store(int64(len(sender.hasCopy)))
+			s.copyCount.Store(uint32(len(sender.hasCopy)))
 		}
 	}
 }
@@ -103,7 +104,11 @@ func (s *copySender) sendCopy(ctx context.Context, address, oldestName string) e
 	request := &protocol.WriteBackupCopyRequest{
 		Name: filepath.Base(s.path), BackupSize: uint64(info.Size()), OldestDeletableName: oldestName,
 	}
+	pacer := flow.NewPacer(s.options.Scheduler)
 	sendPart := func(part []byte) error {
+		if err := pacer.Pause(ctx); err != nil {
+			return err
+		}
 		ctx, cancel := s.options.Scheduler.WithTimeout(ctx, copyRequestTimeout)
 		defer cancel()
 		_, _, err := protocol.WriteBackupCopy.CallWithPayload(ctx, s.caller, address, request, [][]byte{part})

@@ -56,7 +56,8 @@ func (s *Service) startDownload(ctx context.Context, request *protocol.ReadBacku
 		// After its first error, a bufio.Writer writes nothing more, so yield is not called once it has returned false.
 		output := bufio.NewWriterSize(chunkWriter(yield), downloadChunkSize)
 		err := s.readContent(ctx, request.IsUnconfirmed, func(reader state.Reader, commands [][]byte) error {
-			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, reader, commands), output.Flush())
+			content := backupContent{reader: reader, commands: commands, observeStep: func(int) error { return nil }}
+			return cmp.Or(s.writeBackup(output, content), output.Flush())
 		})
 		if err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			yield(nil, err)

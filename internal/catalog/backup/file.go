@@ -4,15 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
-	"context"
 	"io"
 	"math"
+	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -23,72 +22,112 @@ const (
 	formatVersion = 1
 	// In commandsVersion, length-prefixed LoggedCommands precede the snapshot in the compressed stream.
 	commandsVersion = 2
+	// In incrementVersion, a state increment replaces the snapshot. It requires feature level 3.
+	incrementVersion = 3
 )
 
-// writeBackup writes the state that reader sees, and the commands that follow it. It stops when ctx ends.
-func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader state.Reader, commands [][]byte) error {
-	version := byte(formatVersion)
-	if len(commands) > 0 {
-		version = commandsVersion
+// backupContent is the state that reader sees, and either the commands that follow it or the chain that precedes it.
+type backupContent struct {
+	reader   state.Reader
+	commands [][]byte
+	// chain ends with the file parentName.
+	parentName string
+	chain      []io.Reader
+	// observeStep follows each uncompressed read and write. Its error ends the backup.
+	observeStep func(byteCount int) error
+}
+
+func (c backupContent) getVersion() byte {
+	switch {
+	case len(c.commands) > 0:
+		return commandsVersion
+	case c.parentName != "":
+		return incrementVersion
 	}
-	if _, err := output.Write(append([]byte(fileMagic), version)); err != nil {
+	return formatVersion
+}
+
+func (s *Service) writeBackup(output io.Writer, content backupContent) error {
+	if _, err := output.Write(append([]byte(fileMagic), content.getVersion())); err != nil {
 		return err
 	}
 	header := &protocol.BackupHeader{
-		ClusterId: s.options.ClusterID, Revision: reader.Revision() + uint64(len(commands)),
-		CreatedTime: s.options.Scheduler.WallTime().UnixNano(),
+		ClusterId: s.options.ClusterID, Revision: content.reader.Revision() + uint64(len(content.commands)),
+		CreatedTime: s.options.Scheduler.WallTime().UnixNano(), ParentName: content.parentName,
 	}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
 	}
-	compressor, err := zstd.NewWriter(cancelableWriter{ctx, s.options.Scheduler, output},
-		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
-	if version == commandsVersion {
-		if _, err := protodelim.MarshalTo(compressor, &protocol.LoggedCommands{Commands: commands}); err != nil {
+	return cmp.Or(content.writeStream(observedStream{compressor.Write, content.observeStep}), compressor.Close())
+}
+
+func (c backupContent) writeStream(output io.Writer) error {
+	switch c.getVersion() {
+	case commandsVersion:
+		if _, err := protodelim.MarshalTo(output, &protocol.LoggedCommands{Commands: c.commands}); err != nil {
 			return err
 		}
+	case incrementVersion:
+		var chain []io.Reader
+		for _, input := range c.chain {
+			chain = append(chain, observedStream{input.Read, c.observeStep})
+		}
+		return state.WriteIncrement(output, c.reader, chain)
 	}
-	return cmp.Or(state.WriteSnapshot(compressor, reader), compressor.Close())
+	return state.WriteSnapshot(output, c.reader)
 }
 
-type cancelableWriter struct {
-	ctx       context.Context
-	scheduler sched.Scheduler
-	output    io.Writer
+// observedStream is a reader or a writer that calls observeStep after each transfer.
+type observedStream struct {
+	transfer    func([]byte) (int, error)
+	observeStep func(byteCount int) error
 }
 
-func (w cancelableWriter) Write(data []byte) (int, error) {
-	// The wait ends a step of the leader's task, so a long backup does not count as stalled.
-	if err := sched.Sleep(w.ctx, w.scheduler, 0); err != nil {
-		return 0, err
-	}
-	return w.output.Write(data)
+func (s observedStream) Read(data []byte) (int, error) {
+	byteCount, err := s.transfer(data)
+	return byteCount, cmp.Or(err, s.observeStep(byteCount))
 }
 
-// Load replaces machine's state with a backup of the cluster, after verifying its checksum. BeginEra must follow.
+func (s observedStream) Write(data []byte) (int, error) { return s.Read(data) }
+
+// Load replaces machine's state with a backup of the cluster, after verifying its checksum. BeginEra must follow. An
+// incremental backup has its ancestors in directory.
 // It omits the commands that starts show to have been overwritten. The result has the revision that it has loaded.
 func Load(
-	machine *state.Machine, input io.Reader, clusterID string, starts []*protocol.TermStart,
+	machine *state.Machine, input io.Reader, directory, clusterID string, starts []*protocol.TermStart,
 ) (*protocol.BackupHeader, error) {
 	buffered := bufio.NewReader(input)
 	header, version, err := readHeader(buffered)
 	if err != nil {
 		return nil, err
 	}
-	if header.ClusterId != clusterID {
-		return nil, errcode.InvalidArgument.Errorf("the backup has cluster_id=%q, expected %q", header.ClusterId, clusterID)
+	if err := checkClusterID(header, clusterID); err != nil {
+		return nil, err
+	}
+	ancestors, err := openChain(directory, header.ParentName, clusterID)
+	defer ancestors.close()
+	if err != nil {
+		return nil, err
 	}
 	decompressor, err := zstd.NewReader(buffered)
 	if err != nil {
 		return nil, err
 	}
 	defer decompressor.Close()
-	err = loadContent(machine, bufio.NewReader(decompressor), version, starts)
+	err = loadContent(machine, ancestors.contents, bufio.NewReader(decompressor), version, starts)
 	header.Revision, _ = machine.GetApplied()
 	return header, err
+}
+
+func checkClusterID(header *protocol.BackupHeader, clusterID string) error {
+	if header.ClusterId != clusterID {
+		return errcode.InvalidArgument.Errorf("the backup has cluster_id=%q, expected %q", header.ClusterId, clusterID)
+	}
+	return nil
 }
 
 // dropOverwrittenCommands returns the prefix of the commands after baseIndex that starts do not contradict. It needs no
@@ -104,14 +143,16 @@ func dropOverwrittenCommands(commands [][]byte, baseIndex uint64, starts []*prot
 	return commands
 }
 
-func loadContent(machine *state.Machine, content *bufio.Reader, version byte, starts []*protocol.TermStart) error {
+func loadContent(
+	machine *state.Machine, ancestors []io.Reader, content *bufio.Reader, version byte, starts []*protocol.TermStart,
+) error {
 	logged := &protocol.LoggedCommands{}
 	if version == commandsVersion {
 		if err := (protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}).UnmarshalFrom(content, logged); err != nil {
 			return errcode.Corrupt.Errorf("read the backup's log entries: %w", err)
 		}
 	}
-	if err := machine.StageSnapshot(content); err != nil {
+	if err := machine.StageChain(append(ancestors, content)); err != nil {
 		return err
 	}
 	// Only the checksum at the end of the compressed stream covers the commands.
@@ -138,14 +179,17 @@ func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
 	if !hasMagic || len(version) == 0 {
 		return nil, 0, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
 	}
-	if version[0] != formatVersion && version[0] != commandsVersion {
+	if version[0] < formatVersion || version[0] > incrementVersion {
 		return nil, 0, errcode.UnsupportedVersion.Errorf(
 			"catalog backup has format version %d, and this release supports versions up to %d: upgrade cowstore",
-			version[0], commandsVersion)
+			version[0], incrementVersion)
 	}
 	header := &protocol.BackupHeader{}
 	if err := protodelim.UnmarshalFrom(input, header); err != nil {
 		return nil, 0, errcode.Corrupt.Errorf("read the backup's header: %w", err)
+	}
+	if name := header.ParentName; name != "" && name != filepath.Base(name) {
+		return nil, 0, errcode.Corrupt.Errorf("the backup's header has parent_name=%q, which is not a file name", name)
 	}
 	return header, version[0], nil
 }

@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -27,8 +26,10 @@ const (
 	minPollInterval = time.Second
 )
 
-// RunLeader writes the scheduled backups until ctx ends.
+// RunLeader has the scheduled backups written until ctx ends, by a follower if possible.
 func (s *Service) RunLeader(ctx context.Context) {
+	s.cancelJob()
+	s.termStartTime.Store(int64(s.options.Scheduler.Now()))
 	defer s.failure.Store(nil)
 	for ctx.Err() == nil {
 		directory, pollInterval := s.readSchedule()
@@ -102,7 +103,7 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	if status.Schedule == nil || !isIntervalOver(status) && !gc.IsWaitingForBackup(reader) {
 		return nil
 	}
-	written, err := s.saveBackup(ctx, reader, status.Schedule)
+	written, err := s.writeSharedBackup(ctx, reader, status.Schedule)
 	if err != nil {
 		return err
 	}
@@ -117,17 +118,18 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	return nil
 }
 
-func (s *Service) saveBackup(
+// writeSharedBackup accepts a follower's backup only if it appears in this replica's directory.
+func (s *Service) writeSharedBackup(
 	ctx context.Context, reader state.Reader, schedule *protocol.BackupSchedule,
 ) (*protocol.BackupRecord, error) {
-	writeTime := s.options.Scheduler.WallTime().UTC().Format(fileTimeLayout)
-	name := s.formatNamePrefix(reader.Revision()) + writeTime + fileSuffix
-	written := &protocol.BackupRecord{
-		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),
-	}
-	return written, atomicfile.Save(written.Path, func(output io.Writer) error {
-		return s.writeBackup(ctx, output, reader, nil)
+	written := s.delegateBackup(ctx, reader, func(written *protocol.BackupRecord) error {
+		_, err := os.Stat(filepath.Join(schedule.Directory, filepath.Base(written.Path)))
+		return err
 	})
+	if written != nil {
+		return written, nil
+	}
+	return s.saveBackup(ctx, reader, schedule, new(atomic.Uint64))
 }
 
 // rotateBackups follows each new backup.
@@ -157,19 +159,26 @@ func (s *Service) formatNamePrefix(revision uint64) string {
 	return fmt.Sprintf("%s%020d-", formatFilePrefix(s.options.ClusterID), revision)
 }
 
-// deleteOldFiles deletes the surplus and the interrupted backups between oldestName and newestName.
+// deleteOldFiles deletes the surplus and the interrupted backups between oldestName and newestName, except for the
+// ancestors of those that remain.
 func deleteOldFiles(schedule *protocol.BackupSchedule, prefix, oldestName, newestName string) error {
 	entries, err := os.ReadDir(schedule.Directory)
-	keptCount := uint32(1)
+	keptCount, isParent := uint32(1), map[string]bool{}
 	for _, entry := range slices.Backward(entries) {
 		name, isTemporary := strings.CutPrefix(entry.Name(), ".")
+		path := filepath.Join(schedule.Directory, entry.Name())
 		switch {
-		case !strings.HasPrefix(name, prefix) || name < oldestName || name >= newestName:
-		case !isTemporary && !strings.HasSuffix(name, fileSuffix):
-		case !isTemporary && keptCount < schedule.KeepCount:
-			keptCount++
-		default:
-			err = errors.Join(err, os.Remove(filepath.Join(schedule.Directory, entry.Name())))
+		case !strings.HasPrefix(name, prefix) || name < oldestName || !isTemporary && !strings.HasSuffix(name, fileSuffix):
+		case name < newestName && (isTemporary || keptCount >= schedule.KeepCount && !isParent[name]):
+			err = errors.Join(err, os.Remove(path))
+		case !isTemporary:
+			parentName, readError := readParentName(path)
+			if readError != nil {
+				return errors.Join(err, readError)
+			}
+			if isParent[parentName] = true; name < newestName {
+				keptCount++
+			}
 		}
 	}
 	return err

@@ -29,6 +29,9 @@ type Options struct {
 	Database  *state.Database
 	Logger    *slog.Logger
 	ClusterID string
+	Caller    rpc.Caller
+	// ListOtherVoters is that of consensus.Replica. It is nil without replication.
+	ListOtherVoters func() []*protocol.CatalogReplica
 	// LocalDirectory receives the backups until a schedule is set. If it is empty, there are none until then.
 	LocalDirectory string
 	// ListCommands returns the commands that follow baseIndex in this replica's log. It is nil without replication.
@@ -46,8 +49,14 @@ type Service struct {
 	// download is the download in progress, unless a request is reading from it.
 	download    atomic.Pointer[download]
 	newestLocal atomic.Pointer[localBackup]
+	// newestOfReplicas is the result of the leader's last survey, and termStartTime is on the scheduler's clock.
+	newestOfReplicas atomic.Pointer[protocol.LocalBackup]
+	termStartTime    atomic.Int64
+	// job is the last backup that a leader has requested, or nil.
+	job        atomic.Pointer[followerJob]
+	jobStarted sched.Signal
 	// copyCount is the number of block servers that accepted the last local backup that was sent.
-	copyCount atomic.Int64
+	copyCount atomic.Uint32
 	// writers are the goroutines that write backups. busyDirectories has the directory of each.
 	writers         *sched.Group
 	busyDirectories sync.Map
@@ -55,8 +64,11 @@ type Service struct {
 
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
+	if options.ListOtherVoters == nil {
+		options.ListOtherVoters = func() []*protocol.CatalogReplica { return nil }
+	}
 	return &Service{
-		options: options, scheduleChanged: sched.NewSignal(), wakeup: sched.NewSignal(),
+		options: options, scheduleChanged: sched.NewSignal(), wakeup: sched.NewSignal(), jobStarted: sched.NewSignal(),
 		writers: sched.NewGroup(options.Scheduler, 0),
 	}
 }
@@ -66,6 +78,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetBackupStatus, s.handleGetStatus)
 	rpc.Handle(mux, protocol.SetBackupSchedule, s.handleSetSchedule)
 	rpc.HandleWithPayload(mux, protocol.ReadBackup, s.handleRead)
+	rpc.Handle(mux, protocol.WriteBackup, s.handleWrite)
+	rpc.Handle(mux, protocol.GetLocalBackup, s.handleGetLocal)
 }
 
 func (s *Service) handleSetSchedule(ctx context.Context, schedule *protocol.BackupSchedule) (*protocol.Empty, error) {
@@ -138,7 +152,7 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		addAlert("backups_disabled", "the catalog is not backed up: losing its machines loses every file", scheduleRemedy)
 	case status.IsLocal && status.Failure != "":
 		addAlert("backup_failed", "the catalog backup failed: "+status.Failure, scheduleRemedy)
-	case status.IsLocal && s.copyCount.Load() > 0:
+	case status.IsLocal && s.newestOfReplicas.Load().GetCopyCount() > 0:
 		addAlert("backups_local", "the catalog's backups are only on the cluster's own machines", scheduleRemedy)
 	case status.IsLocal:
 		addAlert("backups_local", "the catalog's backups are only on its own machines: losing those loses every file",

@@ -58,7 +58,9 @@ func (s taskScheduler) Wait(ctx context.Context, signal <-chan struct{}, timeout
 // one that outlasts its term delays no other.
 func (s *Server) Run(ctx context.Context) {
 	defer s.Backups.WaitForWriters()
-	loops := []func(context.Context){s.Combiner.RunFollower, s.Backups.ExpireDownloads, s.followTerms, s.Watches.Run}
+	loops := []func(context.Context){
+		s.Combiner.RunFollower, s.Backups.RunFollower, s.Backups.ExpireDownloads, s.followTerms, s.Watches.Run,
+	}
 	loops = append(loops, func(ctx context.Context) { s.changes.Run(state.AllowFollowerRead(ctx)) })
 	for _, task := range s.tasks {
 		loops = append(loops, func(ctx context.Context) { s.runInEachTerm(ctx, task) })

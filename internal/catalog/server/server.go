@@ -197,6 +197,7 @@ func New(options Options) *Server {
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
 		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListBackupCommands,
+		Caller: options.Caller, ListOtherVoters: options.ListOtherVoters,
 	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,

@@ -23,7 +23,7 @@ func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.Read
 	reader, writer := io.Pipe()
 	stream := snapshotStream{reader, make(chan struct{})}
 	go func() {
-		_, err := writeSnapshot(writer, snapshot.scan(nil, keySpaceEnd))
+		_, err := writeSnapshot(writer, snapshot)
 		if errors.Is(err, errcode.Corrupt) {
 			m.damage.Notify()
 		}
@@ -36,7 +36,7 @@ func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.Read
 
 // WriteSnapshot writes the state that reader sees, in the format that StageSnapshot reads.
 func WriteSnapshot(output io.Writer, reader Reader) error {
-	_, err := writeSnapshot(output, reader.getView().scan(nil, keySpaceEnd))
+	_, err := writeSnapshot(output, reader.getView())
 	return err
 }
 
@@ -55,13 +55,16 @@ func (s snapshotStream) Close() error {
 func (m *Machine) ComputeHash() (index uint64, digest []byte) {
 	snapshot := m.storage.acquireView()
 	defer snapshot.release()
-	digest, err := writeSnapshot(io.Discard, snapshot.scan(nil, keySpaceEnd))
+	digest, err := writeSnapshot(io.Discard, snapshot)
 	checkStorage(err)
 	return snapshot.Revision(), digest
 }
 
 // StageSnapshot verifies a stream from OpenSnapshot and stores it beside the state, replacing any staged before.
-func (m *Machine) StageSnapshot(content io.Reader) error {
+func (m *Machine) StageSnapshot(content io.Reader) error { return m.StageChain([]io.Reader{content}) }
+
+// StageChain is StageSnapshot for a snapshot and the increments that follow it.
+func (m *Machine) StageChain(chain []io.Reader) error {
 	fileSystem := m.dbOptions.FS
 	stager := m.newStager("staged")
 	m.stagedFiles = nil
@@ -69,7 +72,7 @@ func (m *Machine) StageSnapshot(content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(readSnapshot(content, stager.addRow), stager.finishFiles(keySpaceEnd)); err != nil {
+	if err := errors.Join(readChain(chain, stager.addRow), stager.finishFiles(keySpaceEnd)); err != nil {
 		return errors.Join(err, fileSystem.RemoveAll(stager.directory))
 	}
 	m.stagedFiles = stager.paths

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"hash"
 	"io"
-	"iter"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -24,33 +23,54 @@ const (
 	streamBufferSize = 64 << 10
 )
 
-func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum []byte, err error) {
-	hasher := sha256.New()
-	buffered := bufio.NewWriterSize(io.MultiWriter(hasher, output), streamBufferSize)
-	record := append([]byte(snapshotMagic), byte(feature.Level1))
-	for key, value := range rows {
-		// The header is the first row, so the version has not been written yet.
-		if string(key) == headerKey {
-			record[len(snapshotMagic)] = value[0]
-		}
-		if _, ok := verifyRow(key[1:], value); !ok {
-			return nil, errcode.Corrupt.Errorf("write catalog snapshot: %w", damagedRowError{key[0]})
-		}
-		record = appendRow(record, key, value)
-		if _, err := buffered.Write(record); err != nil {
+// streamWriter writes a snapshot or an increment.
+type streamWriter struct {
+	output   io.Writer
+	hasher   hash.Hash
+	buffered *bufio.Writer
+}
+
+func newStreamWriter(output io.Writer, magic string, snapshot *view) *streamWriter {
+	w := &streamWriter{output: output, hasher: sha256.New()}
+	w.buffered = bufio.NewWriterSize(io.MultiWriter(w.hasher, output), streamBufferSize)
+	version := byte(feature.Level1)
+	if header, exists := snapshot.get([]byte(headerKey)); exists {
+		version = header[0]
+	}
+	_, _ = w.buffered.Write(append([]byte(magic), version)) // The buffer has room for it.
+	return w
+}
+
+func (w *streamWriter) writeRow(key []byte, content row) error {
+	record := appendRow(w.buffered.AvailableBuffer(), key, content.value)
+	if !content.exists {
+		binary.BigEndian.PutUint32(record[rowHeaderSize/2:], deletedValueLength)
+	} else if _, ok := verifyRow(key[1:], content.value); !ok {
+		return errcode.Corrupt.Errorf("write catalog snapshot: %w", damagedRowError{key[0]})
+	}
+	_, err := w.buffered.Write(record)
+	return err
+}
+
+// finish writes the empty row, trailer and the checksum.
+func (w *streamWriter) finish(trailer []byte) (checksum []byte, err error) {
+	_, _ = w.buffered.Write(append(appendRow(nil, nil, nil), trailer...)) // Flush repeats the error.
+	if err := w.buffered.Flush(); err != nil {
+		return nil, err
+	}
+	checksum = w.hasher.Sum(nil)
+	_, err = w.output.Write(checksum)
+	return checksum, err
+}
+
+func writeSnapshot(output io.Writer, snapshot *view) (checksum []byte, err error) {
+	writer := newStreamWriter(output, snapshotMagic, snapshot)
+	for key, value := range snapshot.scan(nil, keySpaceEnd) {
+		if err := writer.writeRow(key, row{value, true}); err != nil {
 			return nil, err
 		}
-		record = record[:0]
 	}
-	if _, err := buffered.Write(appendRow(record, nil, nil)); err != nil {
-		return nil, err
-	}
-	if err := buffered.Flush(); err != nil {
-		return nil, err
-	}
-	checksum = hasher.Sum(nil)
-	_, err = output.Write(checksum)
-	return checksum, err
+	return writer.finish(nil)
 }
 
 func appendRow(output, key, value []byte) []byte {
@@ -70,15 +90,42 @@ func cutRow(input []byte) (key, value, rest []byte) {
 	return content[:keyLength], content[keyLength:][:valueLength], content[keyLength+valueLength:]
 }
 
-// fieldReader reads the fields of a snapshot, and hashes them.
-type fieldReader struct {
-	input  io.Reader
-	hasher hash.Hash
-	// field is valid until the next readField.
-	field []byte
+// rowCursor visits rows in key order. They are trustworthy only once it has reached their end without an error.
+type rowCursor interface {
+	// readRow returns a nil key at the end. Its results are valid until the next call.
+	readRow() (key []byte, content row, err error)
 }
 
-func (r *fieldReader) readField(length int) error {
+// streamReader is the rowCursor of a snapshot or an increment.
+type streamReader struct {
+	input       io.Reader
+	isIncrement bool
+	hasher      hash.Hash
+	// field is valid until the next readField.
+	field, previousKey []byte
+	// checksum is set at the end of the stream, and so is an increment's parentChecksum.
+	checksum, parentChecksum []byte
+}
+
+func newStreamReader(input io.Reader, isIncrement bool) (*streamReader, error) {
+	r := &streamReader{input: bufio.NewReaderSize(input, streamBufferSize), isIncrement: isIncrement, hasher: sha256.New()}
+	magic := snapshotMagic
+	if isIncrement {
+		magic = incrementMagic
+	}
+	if err := r.readField(len(magic) + 1); err != nil {
+		return nil, err
+	}
+	if !bytes.HasPrefix(r.field, []byte(magic)) {
+		return nil, errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", r.field)
+	}
+	if version := r.field[len(magic)]; !feature.Level(version).IsSupported() {
+		return nil, newVersionError("catalog snapshot", version)
+	}
+	return r, nil
+}
+
+func (r *streamReader) readField(length int) error {
 	r.field = slices.Grow(r.field[:0], length)[:length]
 	if _, err := io.ReadFull(r.input, r.field); err != nil {
 		return fmt.Errorf("catalog snapshot is incomplete: %w", err)
@@ -87,59 +134,46 @@ func (r *fieldReader) readField(length int) error {
 	return nil
 }
 
-func (r *fieldReader) verifyFormat() error {
-	if err := r.readField(len(snapshotMagic) + 1); err != nil {
-		return err
+func (r *streamReader) readRow() (key []byte, content row, err error) {
+	if err := r.readField(rowHeaderSize); err != nil {
+		return nil, row{}, err
 	}
-	if !bytes.HasPrefix(r.field, []byte(snapshotMagic)) {
-		return errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", r.field)
+	keyLength, valueLength := decodeRowHeader(r.field)
+	if keyLength == 0 {
+		return nil, row{}, r.readEnd()
 	}
-	if version := r.field[len(snapshotMagic)]; !feature.Level(version).IsSupported() {
-		return newVersionError("catalog snapshot", version)
+	if content.exists = !r.isIncrement || valueLength != deletedValueLength; !content.exists {
+		valueLength = 0
 	}
-	return nil
+	if keyLength+valueLength > maximumRowSize {
+		return nil, row{}, errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d",
+			keyLength+valueLength, maximumRowSize)
+	}
+	if err := r.readField(keyLength + valueLength); err != nil {
+		return nil, row{}, err
+	}
+	key, content.value = r.field[:keyLength], r.field[keyLength:]
+	if bytes.Compare(key, r.previousKey) <= 0 {
+		return nil, row{}, errcode.Corrupt.Errorf("catalog snapshot is damaged: key=%.64x follows key=%.64x",
+			key, r.previousKey)
+	}
+	r.previousKey = append(r.previousKey[:0], key...)
+	return key, content, nil
 }
 
-func (r *fieldReader) verifyChecksum() error {
-	checksum := r.hasher.Sum(nil)
-	if err := r.readField(len(checksum)); err != nil {
+func (r *streamReader) readEnd() error {
+	if r.isIncrement {
+		if err := r.readField(sha256.Size); err != nil {
+			return err
+		}
+		r.parentChecksum = bytes.Clone(r.field)
+	}
+	r.checksum = r.hasher.Sum(nil)
+	if err := r.readField(len(r.checksum)); err != nil {
 		return err
 	}
-	if !bytes.Equal(r.field, checksum) {
-		return errcode.Corrupt.Errorf("catalog snapshot has checksum=%x, expected %x", checksum, r.field)
+	if !bytes.Equal(r.field, r.checksum) {
+		return errcode.Corrupt.Errorf("catalog snapshot has checksum=%x, expected %x", r.checksum, r.field)
 	}
 	return nil
-}
-
-// readSnapshot passes each row to visit. The rows are trustworthy only if it returns nil.
-func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
-	r := fieldReader{input: bufio.NewReaderSize(input, streamBufferSize), hasher: sha256.New()}
-	if err := r.verifyFormat(); err != nil {
-		return err
-	}
-	var previousKey []byte
-	for {
-		if err := r.readField(rowHeaderSize); err != nil {
-			return err
-		}
-		keyLength, valueLength := decodeRowHeader(r.field)
-		if keyLength == 0 {
-			return r.verifyChecksum()
-		}
-		if keyLength+valueLength > maximumRowSize {
-			return errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d",
-				keyLength+valueLength, maximumRowSize)
-		}
-		if err := r.readField(keyLength + valueLength); err != nil {
-			return err
-		}
-		key := r.field[:keyLength]
-		if bytes.Compare(key, previousKey) <= 0 {
-			return errcode.Corrupt.Errorf("catalog snapshot is damaged: key=%.64x follows key=%.64x", key, previousKey)
-		}
-		previousKey = append(previousKey[:0], key...)
-		if err := visit(key, r.field[keyLength:]); err != nil {
-			return err
-		}
-	}
 }

@@ -90,7 +90,9 @@ type BackupHeader struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Revision  uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Unix time in nanoseconds, for display only.
-	CreatedTime   int64 `protobuf:"fixed64,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
+	CreatedTime int64 `protobuf:"fixed64,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
+	// The file, in the same directory, of which an incremental backup has the differences.
+	ParentName    string `protobuf:"bytes,4,opt,name=parent_name,json=parentName,proto3" json:"parent_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,6 +146,13 @@ func (x *BackupHeader) GetCreatedTime() int64 {
 		return x.CreatedTime
 	}
 	return 0
+}
+
+func (x *BackupHeader) GetParentName() string {
+	if x != nil {
+		return x.ParentName
+	}
+	return ""
 }
 
 // LoggedCommands are the commands that follow a backup's state in the log of one replica.
@@ -270,7 +279,7 @@ type BackupStatus struct {
 	Age int64 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
 	// Why the leader's last attempt failed, or empty.
 	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	// No schedule has been set, so schedule is the default one, which writes to the leader's own disk.
+	// No schedule has been set, so schedule is the default one, which writes to a replica's own disk.
 	IsLocal       bool `protobuf:"varint,5,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +350,169 @@ func (x *BackupStatus) GetIsLocal() bool {
 	return false
 }
 
+type WriteBackupRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Starts a backup unless one is running. Otherwise the request only reports on the last one.
+	IsStart       bool `protobuf:"varint,1,opt,name=is_start,json=isStart,proto3" json:"is_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WriteBackupRequest) Reset() {
+	*x = WriteBackupRequest{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBackupRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBackupRequest) ProtoMessage() {}
+
+func (x *WriteBackupRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBackupRequest.ProtoReflect.Descriptor instead.
+func (*WriteBackupRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WriteBackupRequest) GetIsStart() bool {
+	if x != nil {
+		return x.IsStart
+	}
+	return false
+}
+
+type BackupProgress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent until the backup is durable.
+	Written *BackupRecord `protobuf:"bytes,1,opt,name=written,proto3" json:"written,omitempty"`
+	// Grows while the backup makes progress.
+	ProcessedBytes uint64 `protobuf:"varint,2,opt,name=processed_bytes,json=processedBytes,proto3" json:"processed_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *BackupProgress) Reset() {
+	*x = BackupProgress{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupProgress) ProtoMessage() {}
+
+func (x *BackupProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupProgress.ProtoReflect.Descriptor instead.
+func (*BackupProgress) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *BackupProgress) GetWritten() *BackupRecord {
+	if x != nil {
+		return x.Written
+	}
+	return nil
+}
+
+func (x *BackupProgress) GetProcessedBytes() uint64 {
+	if x != nil {
+		return x.ProcessedBytes
+	}
+	return 0
+}
+
+// LocalBackup describes the newest backup in a replica's data directory.
+type LocalBackup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if there is none.
+	Path string `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	// In nanoseconds.
+	Age int64 `protobuf:"varint,2,opt,name=age,proto3" json:"age,omitempty"`
+	// The block servers that have accepted it.
+	CopyCount     uint32 `protobuf:"varint,3,opt,name=copy_count,json=copyCount,proto3" json:"copy_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalBackup) Reset() {
+	*x = LocalBackup{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalBackup) ProtoMessage() {}
+
+func (x *LocalBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalBackup.ProtoReflect.Descriptor instead.
+func (*LocalBackup) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LocalBackup) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *LocalBackup) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *LocalBackup) GetCopyCount() uint32 {
+	if x != nil {
+		return x.CopyCount
+	}
+	return 0
+}
+
 // ReadBackupRequest asks for the next part of a backup, which the response carries as its payload. An empty payload ends it.
 type ReadBackupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -356,7 +528,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +540,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +553,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadBackupRequest) GetDownload() uint64 {
@@ -414,7 +586,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +598,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +611,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -466,7 +638,7 @@ type WriteBackupCopyRequest struct {
 
 func (x *WriteBackupCopyRequest) Reset() {
 	*x = WriteBackupCopyRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +650,7 @@ func (x *WriteBackupCopyRequest) String() string {
 func (*WriteBackupCopyRequest) ProtoMessage() {}
 
 func (x *WriteBackupCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +663,7 @@ func (x *WriteBackupCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBackupCopyRequest.ProtoReflect.Descriptor instead.
 func (*WriteBackupCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WriteBackupCopyRequest) GetName() string {
@@ -531,12 +703,14 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1d\n" +
 	"\n" +
-	"keep_count\x18\x03 \x01(\rR\tkeepCount\"l\n" +
+	"keep_count\x18\x03 \x01(\rR\tkeepCount\"\x8d\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
-	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\",\n" +
+	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\x12\x1f\n" +
+	"\vparent_name\x18\x04 \x01(\tR\n" +
+	"parentName\",\n" +
 	"\x0eLoggedCommands\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\"q\n" +
 	"\fBackupRecord\x12\x12\n" +
@@ -549,7 +723,17 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\x06newest\x18\x02 \x01(\v2\x16.cowstore.BackupRecordR\x06newest\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x03R\x03age\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bis_local\x18\x05 \x01(\bR\aisLocal\"n\n" +
+	"\bis_local\x18\x05 \x01(\bR\aisLocal\"/\n" +
+	"\x12WriteBackupRequest\x12\x19\n" +
+	"\bis_start\x18\x01 \x01(\bR\aisStart\"k\n" +
+	"\x0eBackupProgress\x120\n" +
+	"\awritten\x18\x01 \x01(\v2\x16.cowstore.BackupRecordR\awritten\x12'\n" +
+	"\x0fprocessed_bytes\x18\x02 \x01(\x04R\x0eprocessedBytes\"R\n" +
+	"\vLocalBackup\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x10\n" +
+	"\x03age\x18\x02 \x01(\x03R\x03age\x12\x1d\n" +
+	"\n" +
+	"copy_count\x18\x03 \x01(\rR\tcopyCount\"n\n" +
 	"\x11ReadBackupRequest\x12\x1a\n" +
 	"\bdownload\x18\x01 \x01(\x06R\bdownload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12%\n" +
@@ -575,25 +759,29 @@ func file_internal_model_protocol_backup_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_backup_proto_rawDescData
 }
 
-var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_model_protocol_backup_proto_goTypes = []any{
 	(*BackupSchedule)(nil),         // 0: cowstore.BackupSchedule
 	(*BackupHeader)(nil),           // 1: cowstore.BackupHeader
 	(*LoggedCommands)(nil),         // 2: cowstore.LoggedCommands
 	(*BackupRecord)(nil),           // 3: cowstore.BackupRecord
 	(*BackupStatus)(nil),           // 4: cowstore.BackupStatus
-	(*ReadBackupRequest)(nil),      // 5: cowstore.ReadBackupRequest
-	(*Revision)(nil),               // 6: cowstore.Revision
-	(*WriteBackupCopyRequest)(nil), // 7: cowstore.WriteBackupCopyRequest
+	(*WriteBackupRequest)(nil),     // 5: cowstore.WriteBackupRequest
+	(*BackupProgress)(nil),         // 6: cowstore.BackupProgress
+	(*LocalBackup)(nil),            // 7: cowstore.LocalBackup
+	(*ReadBackupRequest)(nil),      // 8: cowstore.ReadBackupRequest
+	(*Revision)(nil),               // 9: cowstore.Revision
+	(*WriteBackupCopyRequest)(nil), // 10: cowstore.WriteBackupCopyRequest
 }
 var file_internal_model_protocol_backup_proto_depIdxs = []int32{
 	0, // 0: cowstore.BackupStatus.schedule:type_name -> cowstore.BackupSchedule
 	3, // 1: cowstore.BackupStatus.newest:type_name -> cowstore.BackupRecord
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: cowstore.BackupProgress.written:type_name -> cowstore.BackupRecord
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_backup_proto_init() }
@@ -607,7 +795,7 @@ func file_internal_model_protocol_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_backup_proto_rawDesc), len(file_internal_model_protocol_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

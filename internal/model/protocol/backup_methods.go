@@ -20,4 +20,8 @@ var (
 	// WriteBackupCopy stores part of an encrypted backup on a block server.
 	WriteBackupCopy = rpc.NewMethod[WriteBackupCopyRequest, Empty](173,
 		"WriteBackupCopy", rpc.RoleServer, rpc.KindCatalog)
+	// WriteBackup makes a follower write a backup by the current schedule, and waits for it for up to a second.
+	WriteBackup = rpc.NewMethod[WriteBackupRequest, BackupProgress](380, "WriteBackup", rpc.RoleServer, rpc.KindCatalog)
+	// GetLocalBackup asks a catalog replica for its newest default backup.
+	GetLocalBackup = rpc.NewMethod[Empty, LocalBackup](381, "GetLocalBackup", rpc.RoleServer, rpc.KindCatalog)
 )
