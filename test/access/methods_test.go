@@ -39,7 +39,7 @@ var methodsByCallers = map[string]string{
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
-	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
+	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy WriteBackup GetLocalBackup
 		ForwardAuditRecord FlushAuditQueue OpenStore CloseStore GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
