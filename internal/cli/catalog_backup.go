@@ -126,7 +126,7 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 		Use:   "backup-schedule [--directory DIRECTORY | --disable]",
 		Short: "Show or set the schedule of catalog backups",
 		Long: "Show or set the schedule of catalog backups. With --directory, it waits for the first backup.\n" +
-			"Any replica may write them, so DIRECTORY should be one network file system that is mounted on every catalog machine.",
+			"Any replica may write them, so DIRECTORY should be one network file system that every catalog machine mounts.",
 		Args: cobra.NoArgs,
 	}
 	flags := command.Flags()
@@ -149,7 +149,8 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 	flags.StringVar(&schedule.Directory, "directory", "",
 		"absolute path of an existing `DIRECTORY` on the catalog machines")
 	flags.Var((*durationFlag)(&schedule.Interval), "interval", "longest time between backups")
-	flags.Uint32Var(&schedule.KeepCount, "keep", defaultBackupKeepCount, "`COUNT` of backups to keep, besides those that they depend on")
+	flags.Uint32Var(&schedule.KeepCount, "keep", defaultBackupKeepCount,
+		"`COUNT` of backups to keep, besides those that they depend on")
 	flags.BoolVar(&disable, "disable", false, "stop writing backups")
 	command.MarkFlagsMutuallyExclusive("directory", "disable")
 	return command
