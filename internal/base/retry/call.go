@@ -21,10 +21,10 @@ const promotionInterval = 8
 // the Backlog has dropped the request, or its Operation has expired.
 type Call struct {
 	budget *Budget
-	// operation may be nil. lastRetryTime is when the current try began, if isRetryOfShed.
-	operation     *Operation
-	lastRetryTime time.Duration
-	isRetryOfShed bool
+	// operation may be nil. startTime is that of JoinOperation, and lastRetryTime that of the current try if isRetryOfShed.
+	operation                *Operation
+	startTime, lastRetryTime time.Duration
+	isRetryOfShed            bool
 	// retryCount counts every retry, and backoffCount those that followed a backoff.
 	retryCount, backoffCount int
 	// isCharged means that the last try was a retry, and has not been refunded.
@@ -38,8 +38,14 @@ func (b *Budget) NewCall() Call { return Call{budget: b} }
 
 // JoinOperation precedes the first try of a request that uses ctx. The request of a late Operation counts as shed.
 func (c *Call) JoinOperation(ctx context.Context) {
-	c.operation = GetOperation(ctx)
+	c.operation, c.startTime = GetOperation(ctx), c.budget.scheduler.Now()
 	c.wasShed = c.operation.IsLate()
+}
+
+func (c *Call) recordDelay() {
+	if c.beginsOperation && c.operation != nil {
+		c.operation.recordDelay(c.budget.scheduler.Now() - c.startTime)
+	}
 }
 
 // WaitForAdmission precedes the first try of a request that begins an operation. While the errcode.Error.RetryDelay
@@ -112,6 +118,8 @@ func (c *Call) sleepUntil(ctx context.Context, end time.Duration) bool {
 // A request that was shed is late already, and would displace one that is not. Every promotionInterval-th retry
 // competes equally, so that a steady load of new requests starves none.
 func (c *Call) IsDemoted() bool {
+	c.recordDelay()
+	c.wasShed = c.wasShed || c.operation.IsLate()
 	return c.wasShed && (c.backoffCount == 0 || c.backoffCount%promotionInterval != 0)
 }
 
@@ -123,7 +131,7 @@ func (c *Call) HasExpired(err error) bool {
 // RecordSuccess reports an answer, which may be an error that no retry would change. It refunds the last retry: only
 // those that fail waste work, and a backlog would otherwise drain at a tenth of the rate of new requests.
 func (c *Call) RecordSuccess() {
-	if c.isCharged {
+	if c.recordDelay(); c.isCharged {
 		c.isCharged = false
 		c.budget.refundRetry()
 	}

@@ -158,3 +158,22 @@ func TestBurstLosesNoOperation(t *testing.T) {
 		require.Zero(t, server.failureCount.Load())
 	})
 }
+
+func TestLaterRequestsOfDelayedOperationAreDemoted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := NewBudget(sched.System)
+		for delay, isLate := range map[time.Duration]bool{maxPromptDelay: false, maxPromptDelay + 1: true} {
+			operation := NewOperation(sched.System, time.Minute)
+			ctx, first, second := WithOperation(t.Context(), operation), budget.NewCall(), budget.NewCall()
+			first.JoinOperation(ctx)
+			require.True(t, first.WaitForAdmission(ctx, sched.System.Now()+time.Minute))
+			time.Sleep(delay)
+			first.RecordSuccess()
+			second.JoinOperation(ctx)
+			require.Equal(t, isLate, second.IsDemoted())
+
+			operation.RecordProgress(TransferSize)
+			require.False(t, operation.IsLate())
+		}
+	})
+}

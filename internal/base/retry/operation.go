@@ -12,8 +12,9 @@ const (
 	// TransferSize is the number of bytes from which an Operation is a transfer. Its failure would discard much work, so
 	// only the timeouts of its requests apply, and it is never late.
 	TransferSize = 8 << 20
-	// An Operation is late once it has been shed for longer than maxPromptDelay.
-	maxPromptDelay = 250 * time.Millisecond
+	// An Operation is late once a request has taken longer than maxPromptDelay to be admitted, whatever the cause. So the
+	// backlog of an overload, an election or an outage drains behind the new operations.
+	maxPromptDelay = 500 * time.Millisecond
 )
 
 // Operation is the state that the requests of one read or one transaction share. They have one timeout for all of the
@@ -27,6 +28,7 @@ type Operation struct {
 	shedTime, shedEnd time.Duration
 	queueTime         time.Duration
 	transferredBytes  int64
+	isLate            bool
 	onShed            func()
 }
 
@@ -66,6 +68,15 @@ func (o *Operation) recordShedding(start, end time.Duration) {
 	defer o.mutex.Unlock()
 	if end > o.shedEnd {
 		o.shedTime, o.shedEnd = o.shedTime+end-max(start, o.shedEnd), end
+	}
+}
+
+// recordDelay takes the time since the first try of a request that begins the operation.
+func (o *Operation) recordDelay(delay time.Duration) {
+	if o != nil && delay > maxPromptDelay {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.isLate = true
 	}
 }
 
@@ -123,7 +134,7 @@ func (o *Operation) IsLate() bool {
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	return o.shedTime > maxPromptDelay && o.transferredBytes < TransferSize
+	return o.isLate && o.transferredBytes < TransferSize
 }
 
 // HasExpired reports whether the next refusal of a request is final.

@@ -122,6 +122,7 @@ func New(options Options) *Client {
 	client.diskCache = options.DiskCache
 	client.SetDirectTransferSize(settings.Default().DirectTransferSize)
 	client.chooser.drainTime.Store(int64(options.Scheduler.Now()))
+	client.chooser.nextBypassTime.Store(math.MinInt64)
 	client.forwardsFrom.Store(math.MinInt64)
 	client.health = newHealthTable(client)
 	client.loads = newLoadTable(client, options.CacheSize)

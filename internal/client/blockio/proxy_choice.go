@@ -3,6 +3,7 @@ package blockio
 import (
 	"context"
 	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,9 @@ const (
 	requestOverhead = 32 << 10
 	// After each maxProxyFailureCount failures through a proxy, a request is tried directly: the proxy may be cut off.
 	maxProxyFailureCount = 2
+	// Such tries start bypassInterval apart unless they succeed. After an outage of the block servers, all waiting requests
+	// would otherwise connect to them.
+	bypassInterval = time.Second
 	// Once maxBypassCount such tries have succeeded, and none through the proxy, all go directly for suspensionTime.
 	maxBypassCount, suspensionTime = 2, time.Minute
 )
@@ -38,6 +42,8 @@ type proxyChooser struct {
 	// bypassCount counts the requests that have succeeded directly after failing through the proxy, since one has
 	// succeeded through it. The latest did so at bypassTime.
 	bypassCount, bypassTime atomic.Int64
+	// nextBypassTime is the time.Duration from which another request may try that.
+	nextBypassTime atomic.Int64
 }
 
 // SetDirectTransferSize adopts the cluster's setting.
@@ -54,7 +60,12 @@ func (c *Client) isQuiet() bool {
 
 // recordDirectSuccess follows a direct try of a request.
 func (c *Client) recordDirectSuccess(tries *proxyTries) {
-	if tries.isBypassing {
+	if !tries.isBypassing {
+		return
+	}
+	c.chooser.nextBypassTime.Store(math.MinInt64)
+	// A failure from before the previous direct success may be that of the servers, which have since returned.
+	if c.chooser.bypassCount.Load() == 0 || int64(tries.lastSentAt) >= c.chooser.bypassTime.Load() {
 		c.chooser.bypassTime.Store(int64(c.scheduler.Now()))
 		c.chooser.bypassCount.Add(1)
 	}
@@ -76,23 +87,34 @@ var errNoProxy = errors.New("no proxy is available")
 // proxyTries is the state of one get or put with respect to proxies.
 type proxyTries struct {
 	failureCount int
+	// lastSentAt is the start of the last try that has failed.
+	lastSentAt time.Duration
 	// isBypassing means that the current try goes directly because of those failures.
 	isBypassing bool
 	// isDirect holds after an error that only the block servers themselves should confirm, such as a lost block.
 	isDirect bool
+	// isPrefetch means that the request is given up in place of a direct try.
+	isPrefetch bool
 }
 
-// takeTurn reports whether the next try goes through a proxy.
-func (t *proxyTries) takeTurn() bool {
-	if t.isBypassing = t.failureCount >= maxProxyFailureCount; t.isBypassing {
-		t.failureCount = 0
+// takeProxyTurn reports whether the next try of a request goes through a proxy.
+func (c *Client) takeProxyTurn(tries *proxyTries) bool {
+	tries.isBypassing = tries.failureCount >= maxProxyFailureCount && (tries.isPrefetch || c.beginBypass())
+	if tries.isBypassing {
+		tries.failureCount = 0
 		return false
 	}
-	return !t.isDirect
+	return !tries.isDirect && c.isQuiet()
+}
+
+func (c *Client) beginBypass() bool {
+	now, next := c.scheduler.Now(), c.chooser.nextBypassTime.Load()
+	return int64(now) >= next && c.chooser.nextBypassTime.CompareAndSwap(next, int64(now+bypassInterval))
 }
 
 // recordFailure does not count shedding, which a direct request would only evade. A timeout counts twice.
-func (t *proxyTries) recordFailure(err error, latency time.Duration) {
+func (t *proxyTries) recordFailure(err error, sentAt, latency time.Duration) {
+	t.lastSentAt = sentAt
 	switch errcode.Classify(err) {
 	case errcode.Overloaded:
 	case errcode.PermissionDenied, errcode.NotFound, errcode.Corrupt, errcode.InvalidArgument, errcode.UnsupportedVersion:
@@ -135,7 +157,7 @@ func (c *Client) retryThroughProxy(
 	ctx context.Context, call *retry.Call, tries *proxyTries, getDeadline func() time.Duration, try func() error,
 ) error {
 	err := errNoProxy
-	for tries.takeTurn() {
+	for c.takeProxyTurn(tries) {
 		sentAt := c.scheduler.Now()
 		if err = try(); err == nil {
 			c.chooser.bypassCount.Store(0)
@@ -145,7 +167,7 @@ func (c *Client) retryThroughProxy(
 		if errors.Is(err, errNoProxy) {
 			break
 		}
-		if tries.recordFailure(err, c.scheduler.Now()-sentAt); isAnswer(err) {
+		if tries.recordFailure(err, sentAt, c.scheduler.Now()-sentAt); isAnswer(err) {
 			call.RecordSuccess()
 		}
 		if !call.WaitForRetry(ctx, getDeadline(), err) {

@@ -22,20 +22,20 @@ const maxAvoidingTryCount = 3
 // replicate runs r through a proxy or directly. An error is the proxy's own, and says nothing about the members.
 func (f *failover) replicate(ctx context.Context, r *replication) ([]putFailure, error) {
 	client := f.client
-	if client.isSmall(r.size) && client.isQuiet() && f.proxyTries.takeTurn() {
+	if client.isSmall(r.size) && client.takeProxyTurn(&f.proxyTries) {
 		sentAt := client.scheduler.Now()
 		failures, err := f.replicateThroughProxy(ctx, r)
 		switch latency := client.scheduler.Now() - sentAt; {
 		case errors.Is(err, errNoProxy):
 		case err != nil:
-			f.proxyTries.recordFailure(err, latency)
+			f.proxyTries.recordFailure(err, sentAt, latency)
 			return nil, err
 		case len(failures) == 0:
 			client.chooser.bypassCount.Store(0)
 			return nil, nil
 		default:
 			if !isAnswer(failures[0].err) && (f.rewriteCount >= maxAvoidingTryCount || isTimeout(latency)) {
-				f.proxyTries.recordFailure(failures[0].err, latency)
+				f.proxyTries.recordFailure(failures[0].err, sentAt, latency)
 			}
 			return failures, nil
 		}

@@ -116,7 +116,7 @@ func (w *treeWalk) run(ctx context.Context, includesData bool) error {
 	deadline := startedAt + client.timeout
 	for {
 		// Only a walk that was shed is repeated. The loads of single blocks handle any other failure.
-		tries := proxyTries{failureCount: maxProxyFailureCount - 1}
+		tries := proxyTries{failureCount: maxProxyFailureCount - 1, isPrefetch: true}
 		err := client.retryThroughProxy(ctx, &call, &tries, func() time.Duration { return deadline },
 			func() error { return w.tryProxy(ctx, &call, deadline, request) })
 		if !errors.Is(err, errcode.Overloaded) || ctx.Err() != nil {

@@ -54,14 +54,7 @@ func runWithProxy(t *testing.T, test func(*testing.T, *harness)) {
 		h.SetInterceptor(h.recordCall)
 		// The catalog clients watch their last requests for a while.
 		defer time.Sleep(time.Minute)
-		caller := h.NewCaller(rpc.Peer{Name: proxyAddress, Role: rpc.RoleServer, Kind: rpc.KindProxy})
-		h.service = New(Options{Scheduler: h.Scheduler, Caller: caller, Catalog: h.NewCatalogClient(caller, time.Minute)})
-		mux := h.NewMapMux()
-		rpc.Handle(mux, protocol.ProbeProxy,
-			func(context.Context, *protocol.ProxyProbe) (*protocol.ProxyHealth, error) { return nil, nil })
-		h.service.RegisterHandlers(mux)
-		h.Network.Attach(proxyAddress, mux)
-		t.Cleanup(blocklayer.StartTask(h.service.Run))
+		h.service = startProxy(t, h.Cluster)
 
 		_, _ = rand.NewChaCha8([32]byte{}).Read(h.content)
 		empty := tree.Root{Family: family, BlockSize: blockSize, Fanout: fanout}
@@ -69,6 +62,20 @@ func runWithProxy(t *testing.T, test func(*testing.T, *harness)) {
 		h.takeCalls()
 		test(t, h)
 	})
+}
+
+func startProxy(t *testing.T, cluster *blocklayer.Cluster) *Service {
+	caller := cluster.NewCaller(rpc.Peer{Name: proxyAddress, Role: rpc.RoleServer, Kind: rpc.KindProxy})
+	service := New(Options{
+		Scheduler: cluster.Scheduler, Caller: caller, Catalog: cluster.NewCatalogClient(caller, time.Minute),
+	})
+	mux := cluster.NewMapMux()
+	rpc.Handle(mux, protocol.ProbeProxy,
+		func(context.Context, *protocol.ProxyProbe) (*protocol.ProxyHealth, error) { return nil, nil })
+	service.RegisterHandlers(mux)
+	cluster.Network.Attach(proxyAddress, mux)
+	t.Cleanup(blocklayer.StartTask(service.Run))
+	return service
 }
 
 func (h *harness) recordCall(
