@@ -21,7 +21,8 @@ const promotionInterval = 8
 // the Backlog has dropped the request, or its Operation has expired.
 type Call struct {
 	budget *Budget
-	// operation may be nil. startTime is that of JoinOperation, and lastRetryTime that of the current try if isRetryOfShed.
+	// operation may be nil. startTime is that of JoinOperation, and lastRetryTime that of the current try if
+	// isRetryOfShed.
 	operation                *Operation
 	startTime, lastRetryTime time.Duration
 	isRetryOfShed            bool

@@ -26,8 +26,8 @@ const (
 	requestOverhead = 32 << 10
 	// After each maxProxyFailureCount failures through a proxy, a request is tried directly: the proxy may be cut off.
 	maxProxyFailureCount = 2
-	// Such tries start bypassInterval apart unless they succeed. After an outage of the block servers, all waiting requests
-	// would otherwise connect to them.
+	// Such tries start bypassInterval apart unless they succeed. After an outage of the block servers, all waiting
+	// requests would otherwise connect to them.
 	bypassInterval = time.Second
 	// Once maxBypassCount such tries have succeeded, and none through the proxy, all go directly for suspensionTime.
 	maxBypassCount, suspensionTime = 2, time.Minute

@@ -21,11 +21,12 @@ import (
 // Costs are in bytes. Each block that a request names counts blockCost more than its length.
 const blockCost = 32 << 10
 
-// Nearly every put follows an admitted walk, and waits for disks. So their queue only bounds memory.
+// The backlog of a stalled host drains without a refusal, which would hold back new operations. Nearly every put
+// follows an admitted walk, and waits for disks. So their queue only bounds memory.
 var (
 	readQueueOptions = flow.Options{
 		Name: "the proxy", Capacity: 128 << 20, MaxWaitingCost: 256 << 20,
-		TargetDelay: 10 * time.Millisecond, MaxDelay: 200 * time.Millisecond,
+		TargetDelay: 10 * time.Millisecond, MaxDelay: time.Second,
 	}
 	putQueueOptions = flow.Options{
 		Name: "the proxy", Capacity: 256 << 20, MaxWaitingCost: 128 << 20,
