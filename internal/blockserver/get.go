@@ -65,6 +65,10 @@ func (s *Server) getBlock(
 		response = cmp.Or(response, &protocol.GetBlockResponse{})
 		response.DiskMicroseconds = uint32(min(s.scheduler.Now()-start, time.Hour).Microseconds())
 	}
+	if request.Descent != nil && content != nil && requested.IsWhole() {
+		response = cmp.Or(response, &protocol.GetBlockResponse{})
+		response.Descendants = requested.findDescendants(content.Bytes)
+	}
 	return response, content, nil
 }
 

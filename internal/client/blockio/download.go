@@ -43,6 +43,8 @@ type download struct {
 	// confirmsLoss makes an optional download continue while all replicas deny the block, until that is certain.
 	confirmsLoss bool
 	isNode       bool
+	// descent, if not nil, asks for nodes below the selected one too.
+	descent *Descent
 	// isBulk means that the download is part of a long sequential read.
 	isBulk bool
 	gate   *Gate
@@ -260,6 +262,9 @@ func (d *download) requestBlock(
 	}
 	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
 	request.RefusalDelayMicroseconds = uint32(readRefusalDelays[priority].Microseconds())
+	if d.descent != nil {
+		request.Descent = d.descent.Paths
+	}
 	var response *protocol.GetBlockResponse
 	for search := (relaySearch{download: d, store: replica.Store}); ; {
 		request.AcceptsRelay, request.AvoidedRelay = search.acceptsTicket(), search.latestRelay
@@ -283,6 +288,8 @@ func (d *download) requestBlock(
 	}
 	if content, err = d.acceptPayload(response, content); err != nil {
 		d.client.reportDamage(d.ctx, replica.Address, request)
+	} else if d.descent != nil {
+		d.descent.acceptNodes(d.selection.GetKey().Partition, response.Descendants)
 	}
 	return content, 0, err
 }

@@ -29,7 +29,7 @@ type Load struct {
 
 // StartLoad starts to get a data block, unless it is cached or already loading. The caller must release the Load.
 func (c *Client) StartLoad(family block.FamilyID, pointer block.Pointer) *Load {
-	return c.loads.acquireBlock(c.lifetime, family, pointer, false)
+	return c.loads.acquireBlock(c.lifetime, family, pointer, false, nil)
 }
 
 // Wait returns the verified content, which is read-only and valid until Release. It fails with errcode.Corrupt if no
@@ -105,8 +105,10 @@ func (c *Client) GetPendingBytes() int {
 	return c.loads.pendingBytes
 }
 
-// acquireBlock returns one Load of a whole block, which supersedes any loads of its parts.
-func (t *loadTable) acquireBlock(ctx context.Context, family block.FamilyID, pointer block.Pointer, isNode bool) *Load {
+// acquireBlock returns one Load of a whole block, which supersedes any loads of its parts. descent may be nil.
+func (t *loadTable) acquireBlock(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer, isNode bool, descent *Descent,
+) *Load {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	key := rangeKey{family, pointer.GetWholeRange()}
@@ -114,7 +116,7 @@ func (t *loadTable) acquireBlock(ctx context.Context, family block.FamilyID, poi
 		return t.addReference(known[0].load)
 	}
 	load := t.newLoad(block.SelectBlock(family, pointer), !isNode)
-	load.download.isNode = isNode
+	load.download.isNode, load.download.descent = isNode, descent
 	t.spans[key] = []loadedSpan{{key.visible.Span, load}}
 	t.startLoad(ctx, load)
 	return t.addReference(load)

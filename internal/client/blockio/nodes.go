@@ -64,7 +64,7 @@ func (c *Client) LoadNode(ctx context.Context, family block.FamilyID, pointer bl
 	if node, ok := c.nodes.findNode(key); ok {
 		return node, nil
 	}
-	load := c.loads.acquireBlock(ctx, family, pointer, true)
+	load := c.loads.acquireBlock(ctx, family, pointer, true, nil)
 	defer load.Release()
 	encoded, err := load.Wait(ctx)
 	if err != nil {

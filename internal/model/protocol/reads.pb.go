@@ -41,7 +41,9 @@ type GetBlockRequest struct {
 	// If not 0, the server refuses a read that would wait longer than this behind others of the same user.
 	RefusalDelayMicroseconds uint32 `protobuf:"varint,9,opt,name=refusal_delay_microseconds,json=refusalDelayMicroseconds,proto3" json:"refusal_delay_microseconds,omitempty"`
 	// The relay of the previous ticket, if that did not serve the client.
-	AvoidedRelay  string `protobuf:"bytes,12,opt,name=avoided_relay,json=avoidedRelay,proto3" json:"avoided_relay,omitempty"`
+	AvoidedRelay string `protobuf:"bytes,12,opt,name=avoided_relay,json=avoidedRelay,proto3" json:"avoided_relay,omitempty"`
+	// For a tree node, the paths below it that the caller will follow.
+	Descent       *Descent `protobuf:"bytes,13,opt,name=descent,proto3" json:"descent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,119 @@ func (x *GetBlockRequest) GetAvoidedRelay() string {
 	return ""
 }
 
+func (x *GetBlockRequest) GetDescent() *Descent {
+	if x != nil {
+		return x.Descent
+	}
+	return nil
+}
+
+type Descent struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fanout uint32                 `protobuf:"varint,1,opt,name=fanout,proto3" json:"fanout,omitempty"`
+	// Indexes of slots, relative to the node.
+	Indexes       []uint64 `protobuf:"varint,2,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Descent) Reset() {
+	*x = Descent{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Descent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Descent) ProtoMessage() {}
+
+func (x *Descent) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Descent.ProtoReflect.Descriptor instead.
+func (*Descent) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Descent) GetFanout() uint32 {
+	if x != nil {
+		return x.Fanout
+	}
+	return 0
+}
+
+func (x *Descent) GetIndexes() []uint64 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
+type StoredNode struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded block.Pointer.
+	Pointer       []byte `protobuf:"bytes,1,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	Content       []byte `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredNode) Reset() {
+	*x = StoredNode{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredNode) ProtoMessage() {}
+
+func (x *StoredNode) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredNode.ProtoReflect.Descriptor instead.
+func (*StoredNode) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredNode) GetPointer() []byte {
+	if x != nil {
+		return x.Pointer
+	}
+	return nil
+}
+
+func (x *StoredNode) GetContent() []byte {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
 // The response payload is the requested spans, concatenated, or the whole block if span_crc is absent. A server of
 // v0.1.0 always sends the whole block.
 type GetBlockResponse struct {
@@ -160,13 +275,15 @@ type GetBlockResponse struct {
 	QueueLength uint32 `protobuf:"varint,4,opt,name=queue_length,json=queueLength,proto3" json:"queue_length,omitempty"`
 	// How long the server took to read the block from its disk. Only a proxy is told.
 	DiskMicroseconds uint32 `protobuf:"varint,5,opt,name=disk_microseconds,json=diskMicroseconds,proto3" json:"disk_microseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Nodes of the request's descent that the server had in memory.
+	Descendants   []*StoredNode `protobuf:"bytes,6,rep,name=descendants,proto3" json:"descendants,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +295,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +308,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{1}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *GetBlockResponse) GetSpanCrc() uint32 {
@@ -229,6 +346,13 @@ func (x *GetBlockResponse) GetDiskMicroseconds() uint32 {
 	return 0
 }
 
+func (x *GetBlockResponse) GetDescendants() []*StoredNode {
+	if x != nil {
+		return x.Descendants
+	}
+	return nil
+}
+
 type RelayTicket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The addresses of a member and of relays, each of which fetches the block from the one before it.
@@ -240,7 +364,7 @@ type RelayTicket struct {
 
 func (x *RelayTicket) Reset() {
 	*x = RelayTicket{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -252,7 +376,7 @@ func (x *RelayTicket) String() string {
 func (*RelayTicket) ProtoMessage() {}
 
 func (x *RelayTicket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -265,7 +389,7 @@ func (x *RelayTicket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayTicket.ProtoReflect.Descriptor instead.
 func (*RelayTicket) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RelayTicket) GetPath() []string {
@@ -296,7 +420,7 @@ type RelayRequest struct {
 
 func (x *RelayRequest) Reset() {
 	*x = RelayRequest{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +432,7 @@ func (x *RelayRequest) String() string {
 func (*RelayRequest) ProtoMessage() {}
 
 func (x *RelayRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +445,7 @@ func (x *RelayRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
 func (*RelayRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RelayRequest) GetBlock() *GetBlockRequest {
@@ -365,7 +489,7 @@ type CopyRelayedBlockResponse struct {
 
 func (x *CopyRelayedBlockResponse) Reset() {
 	*x = CopyRelayedBlockResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -377,7 +501,7 @@ func (x *CopyRelayedBlockResponse) String() string {
 func (*CopyRelayedBlockResponse) ProtoMessage() {}
 
 func (x *CopyRelayedBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -390,7 +514,7 @@ func (x *CopyRelayedBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CopyRelayedBlockResponse.ProtoReflect.Descriptor instead.
 func (*CopyRelayedBlockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CopyRelayedBlockResponse) GetPointer() []byte {
@@ -417,7 +541,7 @@ type DeriveRangesResponse struct {
 
 func (x *DeriveRangesResponse) Reset() {
 	*x = DeriveRangesResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +553,7 @@ func (x *DeriveRangesResponse) String() string {
 func (*DeriveRangesResponse) ProtoMessage() {}
 
 func (x *DeriveRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +566,7 @@ func (x *DeriveRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveRangesResponse.ProtoReflect.Descriptor instead.
 func (*DeriveRangesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeriveRangesResponse) GetRanges() [][]byte {
@@ -463,7 +587,7 @@ type ComputeSignaturesRequest struct {
 
 func (x *ComputeSignaturesRequest) Reset() {
 	*x = ComputeSignaturesRequest{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +599,7 @@ func (x *ComputeSignaturesRequest) String() string {
 func (*ComputeSignaturesRequest) ProtoMessage() {}
 
 func (x *ComputeSignaturesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +612,7 @@ func (x *ComputeSignaturesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeSignaturesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeSignaturesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ComputeSignaturesRequest) GetBlock() *GetBlockRequest {
@@ -515,7 +639,7 @@ type ComputeSignaturesResponse struct {
 
 func (x *ComputeSignaturesResponse) Reset() {
 	*x = ComputeSignaturesResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +651,7 @@ func (x *ComputeSignaturesResponse) String() string {
 func (*ComputeSignaturesResponse) ProtoMessage() {}
 
 func (x *ComputeSignaturesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +664,7 @@ func (x *ComputeSignaturesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeSignaturesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeSignaturesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ComputeSignaturesResponse) GetSignatures() []byte {
@@ -554,7 +678,7 @@ var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xde\x02\n" +
+	"#internal/model/protocol/reads.proto\x12\bcowstore\"\x8b\x03\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
@@ -565,13 +689,22 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\x12#\n" +
 	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\x12<\n" +
 	"\x1arefusal_delay_microseconds\x18\t \x01(\rR\x18refusalDelayMicroseconds\x12#\n" +
-	"\ravoided_relay\x18\f \x01(\tR\favoidedRelay\"\xeb\x01\n" +
+	"\ravoided_relay\x18\f \x01(\tR\favoidedRelay\x12+\n" +
+	"\adescent\x18\r \x01(\v2\x11.cowstore.DescentR\adescent\";\n" +
+	"\aDescent\x12\x16\n" +
+	"\x06fanout\x18\x01 \x01(\rR\x06fanout\x12\x18\n" +
+	"\aindexes\x18\x02 \x03(\x04R\aindexes\"@\n" +
+	"\n" +
+	"StoredNode\x12\x18\n" +
+	"\apointer\x18\x01 \x01(\fR\apointer\x12\x18\n" +
+	"\acontent\x18\x02 \x01(\fR\acontent\"\xa3\x02\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x12+\n" +
 	"\x05relay\x18\x03 \x01(\v2\x15.cowstore.RelayTicketR\x05relay\x12!\n" +
 	"\fqueue_length\x18\x04 \x01(\rR\vqueueLength\x12+\n" +
-	"\x11disk_microseconds\x18\x05 \x01(\rR\x10diskMicrosecondsB\v\n" +
+	"\x11disk_microseconds\x18\x05 \x01(\rR\x10diskMicroseconds\x126\n" +
+	"\vdescendants\x18\x06 \x03(\v2\x14.cowstore.StoredNodeR\vdescendantsB\v\n" +
 	"\t_span_crc\"?\n" +
 	"\vRelayTicket\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\tR\x04path\x12\x1c\n" +
@@ -607,27 +740,31 @@ func file_internal_model_protocol_reads_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_reads_proto_rawDescData
 }
 
-var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_model_protocol_reads_proto_goTypes = []any{
 	(*GetBlockRequest)(nil),           // 0: cowstore.GetBlockRequest
-	(*GetBlockResponse)(nil),          // 1: cowstore.GetBlockResponse
-	(*RelayTicket)(nil),               // 2: cowstore.RelayTicket
-	(*RelayRequest)(nil),              // 3: cowstore.RelayRequest
-	(*CopyRelayedBlockResponse)(nil),  // 4: cowstore.CopyRelayedBlockResponse
-	(*DeriveRangesResponse)(nil),      // 5: cowstore.DeriveRangesResponse
-	(*ComputeSignaturesRequest)(nil),  // 6: cowstore.ComputeSignaturesRequest
-	(*ComputeSignaturesResponse)(nil), // 7: cowstore.ComputeSignaturesResponse
+	(*Descent)(nil),                   // 1: cowstore.Descent
+	(*StoredNode)(nil),                // 2: cowstore.StoredNode
+	(*GetBlockResponse)(nil),          // 3: cowstore.GetBlockResponse
+	(*RelayTicket)(nil),               // 4: cowstore.RelayTicket
+	(*RelayRequest)(nil),              // 5: cowstore.RelayRequest
+	(*CopyRelayedBlockResponse)(nil),  // 6: cowstore.CopyRelayedBlockResponse
+	(*DeriveRangesResponse)(nil),      // 7: cowstore.DeriveRangesResponse
+	(*ComputeSignaturesRequest)(nil),  // 8: cowstore.ComputeSignaturesRequest
+	(*ComputeSignaturesResponse)(nil), // 9: cowstore.ComputeSignaturesResponse
 }
 var file_internal_model_protocol_reads_proto_depIdxs = []int32{
-	2, // 0: cowstore.GetBlockResponse.relay:type_name -> cowstore.RelayTicket
-	0, // 1: cowstore.RelayRequest.block:type_name -> cowstore.GetBlockRequest
-	2, // 2: cowstore.RelayRequest.ticket:type_name -> cowstore.RelayTicket
-	0, // 3: cowstore.ComputeSignaturesRequest.block:type_name -> cowstore.GetBlockRequest
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	1, // 0: cowstore.GetBlockRequest.descent:type_name -> cowstore.Descent
+	4, // 1: cowstore.GetBlockResponse.relay:type_name -> cowstore.RelayTicket
+	2, // 2: cowstore.GetBlockResponse.descendants:type_name -> cowstore.StoredNode
+	0, // 3: cowstore.RelayRequest.block:type_name -> cowstore.GetBlockRequest
+	4, // 4: cowstore.RelayRequest.ticket:type_name -> cowstore.RelayTicket
+	0, // 5: cowstore.ComputeSignaturesRequest.block:type_name -> cowstore.GetBlockRequest
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_reads_proto_init() }
@@ -635,14 +772,14 @@ func file_internal_model_protocol_reads_proto_init() {
 	if File_internal_model_protocol_reads_proto != nil {
 		return
 	}
-	file_internal_model_protocol_reads_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_model_protocol_reads_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_reads_proto_rawDesc), len(file_internal_model_protocol_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -2,12 +2,14 @@ package blocks
 
 import (
 	"bytes"
+	"context"
 	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -29,11 +31,34 @@ func TestColdReadIsOneRequestAndNodesAreCachedForAMinute(t *testing.T) {
 		for _, step := range []struct {
 			idleTime time.Duration
 			getCount int
-		}{{0, 4}, {nodeLifetime - time.Second, 1}, {time.Second, 4}} {
+		}{{0, 2}, {nodeLifetime - time.Second, 1}, {time.Second, 2}} {
 			time.Sleep(step.idleTime)
 			h.newClient().requireRange(17*blockSize, blockSize)
 			require.Equal(t, map[string]int{"artist WalkTree": 1, "proxy GetBlock": step.getCount}, h.takeCalls())
 		}
+	})
+}
+
+func TestProxyCachesNoDamagedDescendant(t *testing.T) {
+	runWithProxy(t, func(t *testing.T, h *harness) {
+		var damagedCount int
+		h.SetInterceptor(func(
+			ctx context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
+		) (rpc.Message, error) {
+			message, err := h.recordCall(ctx, request, deliver)
+			var response protocol.GetBlockResponse
+			if request.Method == protocol.GetBlock.Descriptor && proto.Unmarshal(message.Body, &response) == nil {
+				for _, node := range response.Descendants {
+					node.Content[len(node.Content)-1]++
+					damagedCount++
+				}
+				message.Body, _ = proto.Marshal(&response)
+			}
+			return message, err
+		})
+		h.newClient().requireRange(17*blockSize, blockSize)
+		require.Positive(t, damagedCount)
+		require.Equal(t, map[string]int{"artist WalkTree": 1, "proxy GetBlock": 4}, h.takeCalls())
 	})
 }
 
@@ -67,7 +92,7 @@ func TestLargeDataGoesDirectlyWithTheRouteOfTheWalk(t *testing.T) {
 		h.takeCalls()
 		start := time.Now()
 		reader.requireRange(17*blockSize, blockSize)
-		require.Equal(t, map[string]int{"artist WalkTree": 1, "proxy GetBlock": 2, "artist GetBlock": 1}, h.takeCalls())
+		require.Equal(t, map[string]int{"artist WalkTree": 1, "proxy GetBlock": 1, "artist GetBlock": 1}, h.takeCalls())
 		require.Equal(t, 4*roundTrip, time.Since(start))
 	})
 }

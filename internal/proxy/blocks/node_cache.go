@@ -10,6 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -55,13 +56,17 @@ func (c *nodeCache) addNode(key nodeKey, node tree.Node, requestTime time.Durati
 	c.entries.Add(key, cachedNode{node, requestTime + nodeLifetime}, cap(node.Bytes()))
 }
 
-// loadNodes returns the node of each pointer. It requests those that are not cached in parallel.
-func (s *Service) loadNodes(ctx context.Context, family block.FamilyID, pointers []block.Pointer) ([]tree.Node, error) {
+// loadNodes returns the node of each pointer. It requests those that are not cached in parallel, each with the
+// result of listDescent, which may be nil.
+func (s *Service) loadNodes(
+	ctx context.Context, family block.FamilyID, pointers []block.Pointer,
+	listDescent func(block.Pointer) *protocol.Descent,
+) ([]tree.Node, error) {
 	nodes, loads := make([]tree.Node, len(pointers)), make([]*blockio.Load, len(pointers))
 	for i, pointer := range pointers {
 		var isCached bool
 		if nodes[i], isCached = s.nodes.findNode(nodeKey{family, pointer}); !isCached {
-			loads[i] = s.forwarder.StartNodeLoad(ctx, family, pointer)
+			loads[i] = s.forwarder.StartNodeLoad(ctx, family, pointer, s.newDescent(family, listDescent(pointer)))
 			defer loads[i].Release()
 		}
 	}
@@ -79,4 +84,15 @@ func (s *Service) loadNodes(ctx context.Context, family block.FamilyID, pointers
 		s.nodes.addNode(nodeKey{family, pointers[i]}, nodes[i], load.GetStartTime())
 	}
 	return nodes, nil
+}
+
+// newDescent caches the nodes that a server adds for paths. It returns nil if paths is nil.
+func (s *Service) newDescent(family block.FamilyID, paths *protocol.Descent) *blockio.Descent {
+	if paths == nil {
+		return nil
+	}
+	requestTime := s.scheduler.Now()
+	return &blockio.Descent{Paths: paths, AddNode: func(pointer block.Pointer, node tree.Node) {
+		s.nodes.addNode(nodeKey{family, pointer}, node, requestTime)
+	}}
 }

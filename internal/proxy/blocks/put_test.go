@@ -23,7 +23,7 @@ func TestColdPatchIsOneWalkAndOnePut(t *testing.T) {
 		data, offsets := bytes.Repeat([]byte{1}, blockSize), []int64{0, 5 * blockSize, 20 * blockSize, 39 * blockSize}
 		h.root = h.newClient().patchFile(h.root, data, offsets...)
 		require.Equal(t, map[string]int{
-			"artist WalkTree": 1, "proxy GetBlock": 8, "artist ProxyPut": 1, "proxy PutBlocks": 3,
+			"artist WalkTree": 1, "proxy GetBlock": 1, "artist ProxyPut": 1, "proxy PutBlocks": 3,
 		}, h.takeCalls())
 		for _, offset := range offsets {
 			copy(h.content[offset:], data)

@@ -127,7 +127,7 @@ func (s *Service) getBlock(
 }
 
 func (s *Service) getNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	nodes, err := s.loadNodes(ctx, family, []block.Pointer{pointer})
+	nodes, err := s.loadNodes(ctx, family, []block.Pointer{pointer}, func(block.Pointer) *protocol.Descent { return nil })
 	if err != nil {
 		return nil, err
 	}

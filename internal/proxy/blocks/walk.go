@@ -105,7 +105,7 @@ func (w *treeWalk) followPaths(ctx context.Context) error {
 		if len(pointers) == 0 || size > maxWalkNodeBytes {
 			return nil
 		}
-		nodes, err := w.loadNodes(ctx, w.family, pointers)
+		nodes, err := w.loadNodes(ctx, w.family, pointers, w.listDescent)
 		if err != nil {
 			return err
 		}
@@ -119,6 +119,20 @@ func (w *treeWalk) followPaths(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// listDescent returns the paths that continue below the node at pointer, or nil for a leaf.
+func (w *treeWalk) listDescent(pointer block.Pointer) *protocol.Descent {
+	var indexes []uint64
+	for _, path := range w.paths {
+		if path.Pointer == pointer && path.Level > 1 {
+			indexes = append(indexes, path.Index)
+		}
+	}
+	if indexes == nil {
+		return nil
+	}
+	return &protocol.Descent{Fanout: uint32(w.fanout), Indexes: indexes}
 }
 
 func (w *treeWalk) addChunk(chunk []byte) {
