@@ -93,7 +93,7 @@ func TestLargeDataGoesDirectlyWithTheRouteOfTheWalk(t *testing.T) {
 		start := time.Now()
 		reader.requireRange(17*blockSize, blockSize)
 		require.Equal(t, map[string]int{"artist WalkTree": 1, "proxy GetBlock": 1, "artist GetBlock": 1}, h.takeCalls())
-		require.Equal(t, 4*roundTrip, time.Since(start))
+		require.Equal(t, 3*roundTrip, time.Since(start))
 	})
 }
 
