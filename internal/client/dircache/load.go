@@ -50,9 +50,7 @@ func (c *Cache) useCopy(ctx context.Context, q query, use func(*directoryCopy)) 
 		}
 		// The response to another call's request may be older than this call, so only its cacheable copies count.
 		if done := c.loads[q.directory]; done != nil {
-			c.mutex.Unlock()
-			c.options.Scheduler.Wait(ctx, done, sched.NoTimeout)
-			c.mutex.Lock()
+			sched.RunUnlocked(&c.mutex, func() { c.options.Scheduler.Wait(ctx, done, sched.NoTimeout) })
 			continue
 		}
 		read, err := c.loadDirectories(ctx, c.newRequest(q, cached))
@@ -107,9 +105,9 @@ func (c *Cache) loadDirectories(
 	for _, directory := range directories {
 		c.loads[directory] = done
 	}
-	c.mutex.Unlock()
-	response, err := c.fetchCopies(ctx, request)
-	c.mutex.Lock()
+	var response *protocol.ReadDirectoriesResponse
+	var err error
+	sched.RunUnlocked(&c.mutex, func() { response, err = c.fetchCopies(ctx, request) })
 	for _, directory := range directories {
 		delete(c.loads, directory)
 	}

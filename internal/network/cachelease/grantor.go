@@ -6,6 +6,7 @@ package cachelease
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	// sessionIdleTimeout closes a session that has sent no request.
 	sessionIdleTimeout = 10 * time.Minute
 	sweepInterval      = time.Second
+	// longAgo precedes every reading of a clock, whose origin is arbitrary. Subtracting a reading does not overflow.
+	longAgo time.Duration = math.MinInt64 / 2
 )
 
 // ErrUnknownSession tells a Holder to discard its copies.
@@ -73,7 +76,9 @@ type invalidation struct {
 
 // NewGrantor returns a Grantor without sessions.
 func NewGrantor(options GrantorOptions) *Grantor {
-	return &Grantor{options: options, sessions: map[uint64]*session{}, subscribers: map[uint64][]*session{}}
+	return &Grantor{
+		options: options, sessions: map[uint64]*session{}, subscribers: map[uint64][]*session{}, nextSweep: longAgo,
+	}
 }
 
 // ServeRenewal answers a Holder. It calls authorizeLease before it grants one, and grants none if that returns false.
@@ -124,7 +129,9 @@ func (g *Grantor) beginRequest(request *protocol.CacheRenewal) (id uint64, chang
 			return 0, nil, errcode.LimitExceeded.Errorf("this node has %d cache sessions, which is the limit", len(g.sessions))
 		}
 		id = g.options.Scheduler.Uint64() | 1
-		g.sessions[id] = &session{keys: map[uint64]*invalidation{}, changed: make(chan struct{})}
+		g.sessions[id] = &session{
+			keys: map[uint64]*invalidation{}, changed: make(chan struct{}), leaseEnd: longAgo, penaltyEnd: longAgo,
+		}
 	}
 	s := g.sessions[id]
 	switch {

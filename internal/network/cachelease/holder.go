@@ -83,7 +83,7 @@ func NewHolder(options HolderOptions) *Holder {
 		options.Clock = options.Scheduler.Now
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Holder{options: options, ctx: ctx, cancel: cancel, nextRenewalTime: options.Clock()}
+	return &Holder{options: options, ctx: ctx, cancel: cancel, nextRenewalTime: longAgo, refusalEnd: longAgo}
 }
 
 // Close discards the copies. It returns the request that would end the session at the Grantor, or nil.
@@ -126,9 +126,7 @@ func (h *Holder) CoverCall(ctx context.Context) bool {
 		awaited = h.requestRenewal()
 	}
 	timeout := max(0, awaited.sendTime+maxRenewalWait-startTime)
-	h.mutex.Unlock()
-	h.options.Scheduler.Wait(ctx, awaited.done, timeout)
-	h.mutex.Lock()
+	sched.RunUnlocked(&h.mutex, func() { h.options.Scheduler.Wait(ctx, awaited.done, timeout) })
 	return h.session != nil && startTime < h.session.leaseEnd
 }
 
@@ -181,7 +179,7 @@ func (h *Holder) sendRenewals() {
 func (h *Holder) sendRenewal(sendTime time.Duration) (hasLease bool, _ error) {
 	s := h.session
 	if s == nil {
-		s = &heldSession{fetches: map[*fetch]struct{}{}}
+		s = &heldSession{leaseEnd: longAgo, fetches: map[*fetch]struct{}{}}
 	}
 	grant, err := h.sendRequest(s, protocol.CacheRenewal_LEASE)
 	if err != nil {
@@ -209,9 +207,8 @@ func (h *Holder) pollInvalidations(s *heldSession) {
 }
 
 func (h *Holder) sleepUnlocked(duration time.Duration) {
-	h.mutex.Unlock()
-	defer h.mutex.Lock()
-	_ = sched.Sleep(h.ctx, h.options.Scheduler, duration) // After Close, the next request fails.
+	// After Close, the next request fails.
+	sched.RunUnlocked(&h.mutex, func() { _ = sched.Sleep(h.ctx, h.options.Scheduler, duration) })
 }
 
 func (s *heldSession) newRequest(kind protocol.CacheRenewal_Kind) *protocol.CacheRenewal {
@@ -222,13 +219,13 @@ func (s *heldSession) newRequest(kind protocol.CacheRenewal_Kind) *protocol.Cach
 
 // sendRequest applies the invalidations of the answer, and adopts s if that has opened it. It requires the mutex, and
 // releases it while it waits.
-func (h *Holder) sendRequest(s *heldSession, kind protocol.CacheRenewal_Kind) (*protocol.CacheGrant, error) {
+func (h *Holder) sendRequest(s *heldSession, kind protocol.CacheRenewal_Kind) (grant *protocol.CacheGrant, err error) {
 	request := s.newRequest(kind)
-	h.mutex.Unlock()
-	ctx, cancel := h.options.Scheduler.WithTimeout(h.ctx, requestTimeout)
-	grant, err := h.options.Send(ctx, request)
-	cancel()
-	h.mutex.Lock()
+	sched.RunUnlocked(&h.mutex, func() {
+		ctx, cancel := h.options.Scheduler.WithTimeout(h.ctx, requestTimeout)
+		defer cancel()
+		grant, err = h.options.Send(ctx, request)
+	})
 	if errors.Is(err, errcode.Stale) {
 		h.dropSession(s)
 	}
@@ -295,9 +292,8 @@ func (h *Holder) Fetch(subscribe func(session uint64) error, adopt func(isValid 
 	}
 	s.fetches[running] = struct{}{}
 	defer delete(s.fetches, running)
-	h.mutex.Unlock()
-	err := subscribe(s.id)
-	h.mutex.Lock()
+	var err error
+	sched.RunUnlocked(&h.mutex, func() { err = subscribe(s.id) })
 	if errors.Is(err, errcode.Stale) {
 		h.dropSession(s)
 	}
