@@ -155,13 +155,22 @@ func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
 	if !entry.ChangedTime.Equal(n.info.ChangedTime) {
 		n.directory.entriesChangedAt = time.Time{}
 	}
+	entry.WriteAccess = n.selectWriteAccess(entry)
 	n.info, n.refreshedAt = entry, time.Now()
+}
+
+// selectWriteAccess keeps what the last open has learned if entry is from the cache. It requires the mutex.
+func (n *kernelInode) selectWriteAccess(entry cowstore.FileInfo) cowstore.WriteAccess {
+	if entry.WriteAccess.IsUnknown {
+		return n.info.WriteAccess
+	}
+	return entry.WriteAccess
 }
 
 // mergeEntry adopts those attributes of the catalog's entry that the inode's draft has not changed. It requires the
 // mutex.
 func (n *kernelInode) mergeEntry(entry cowstore.FileInfo) {
-	n.info.WriteAccess = entry.WriteAccess
+	n.info.WriteAccess = n.selectWriteAccess(entry)
 	// A new file inherits no attribute from the entry that it replaces.
 	if n.identity.Load() == 0 || n.draft == nil {
 		return

@@ -63,6 +63,9 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	fs := newFileSystem(requestCtx, client, root, options)
+	live := newCachedNamespace(client)
+	defer live.cache.Close()
+	fs.namespace = live
 	recovered := fs.publisher.spools.StartRecovery(requestCtx, client, options.Logger)
 	unmounted, err := startServer(fs, options)
 	if err == nil {
