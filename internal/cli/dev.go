@@ -93,6 +93,7 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	command.Flags().IntVar(&options.ProxyCount, "proxies", 2, "number of proxies")
 	command.Flags().Var((*sizeFlag)(&options.Capacity), "capacity", "limit on each store's allocated bytes")
 	command.Flags().IntVar(&options.StoreCount, "stores", 0, "number of stores of each block server (default 1)")
+	command.Flags().IntVar(&options.RackCount, "racks", 0, "number of racks, which get the nodes of each role in turn")
 	command.Flags().BoolVar(&options.HasHardDisks, "hard-disks", false,
 		"slow each store to 100 MB/s and 100 seeks/s, without a page cache")
 	registerCreationFlags(command, &options.Settings, &options.Insecure)
@@ -119,6 +120,7 @@ func (d *devCommands) openOrCreateCluster(
 		"proxies":       options.ProxyCount == cluster.Options.ProxyCount,
 		"capacity":      options.Capacity == cluster.Options.Capacity,
 		"stores":        max(options.StoreCount, 1) == max(cluster.Options.StoreCount, 1),
+		"racks":         options.RackCount == cluster.Options.RackCount,
 		"hard-disks":    options.HasHardDisks == cluster.Options.HasHardDisks,
 		"set":           slices.Equal(options.Settings, cluster.Options.Settings),
 		"insecure":      options.Insecure == cluster.Options.Insecure,

@@ -8,11 +8,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 const (
 	drainPollInterval     = 500 * time.Millisecond
 	drainProgressInterval = 10 * time.Second
+	pollsPerElapsedTime   = 20
 	// drainStallTimeout outlasts the backoff after which a member that has copied its blocks confirms that.
 	drainStallTimeout = 10 * time.Second
 
@@ -70,23 +73,50 @@ func describeDrain(source drainSource, subject string) drainProgress {
 	return progress
 }
 
-func (a *application) waitUntilDrained(ctx context.Context, subject string, poll func() (drainProgress, error)) error {
-	var elapsed time.Duration
+// waitUntilDrained polls less often as the drain goes on, because each poll makes the leader scan the cluster map.
+func (a *application) waitUntilDrained(
+	ctx context.Context, cluster *connection.Connection, subject string, poll func() (drainProgress, error),
+) error {
 	var stall drainStall
-	return sched.Poll(ctx, sched.System, drainPollInterval, func() (bool, error) {
+	for elapsed, nextReportTime := time.Duration(0), time.Duration(0); ; {
 		progress, err := poll()
-		if err != nil {
-			return false, err
+		switch {
+		case err != nil:
+			return err
+		case progress.isCanceled:
+			return fmt.Errorf("the drain of %s was canceled, and it is active again", subject)
+		case progress.remainingCount == 0 && !progress.isPending:
+			return nil
+		case progress.remainingCount > 0 && elapsed >= nextReportTime:
+			fmt.Fprintf(a.stderr, "%d partitions to move%s; %s\n",
+				progress.remainingCount, describeDrainRate(ctx, cluster), progress.delayCause)
+			nextReportTime = elapsed + drainProgressInterval
 		}
-		if progress.isCanceled {
-			return false, fmt.Errorf("the drain of %s was canceled, and it is active again", subject)
+		if err := stall.recordPoll(progress.obstacle); err != nil {
+			return err
 		}
-		if progress.remainingCount > 0 && elapsed%drainProgressInterval == 0 {
-			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", progress.remainingCount, progress.delayCause)
+		interval := drainPollInterval
+		if progress.obstacle == nil {
+			interval = min(max(elapsed/pollsPerElapsedTime, interval), drainProgressInterval)
 		}
-		elapsed += drainPollInterval
-		return progress.remainingCount == 0 && !progress.isPending, stall.recordPoll(progress.obstacle)
-	})
+		if err := sched.Sleep(ctx, sched.System, interval); err != nil {
+			return err
+		}
+		elapsed += interval
+	}
+}
+
+// describeDrainRate covers all drains. It is empty after an error, as from a leader of v0.3.0.
+func describeDrainRate(ctx context.Context, cluster *connection.Connection) string {
+	status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetRepairStatus, &protocol.Empty{})
+	switch {
+	case err != nil:
+		return ""
+	case status.Control.GetPaused():
+		return " (paused until `cowstore repair resume`)"
+	}
+	cells := newCopyReport(status.Drain).formatRow("")
+	return fmt.Sprintf(" (all drains: %s at %s, time left %s)", cells[1], cells[2], cells[3])
 }
 
 // drainStall is how long an obstacle has lasted.

@@ -119,7 +119,14 @@ func listCatalogConfigs(directory string, members []config.Member) (pathByName m
 }
 
 func newInitCatalogCommand(app *application, directory *string) *cobra.Command {
-	command := newInitNodeCommand(app, directory, (*provision.Authority).AddCatalog)
+	var rack string
+	command := newInitNodeCommand(app, directory, func(
+		authority *provision.Authority, options provision.NodeOptions,
+	) error {
+		options.Rack = rack
+		return authority.AddCatalog(options)
+	})
+	command.Flags().StringVar(&rack, "rack", "", "`NAME` of the rack")
 	command.Use = "catalog NAME --address HOST:PORT"
 	command.Short = "Write the configuration of a catalog replica that `cowstore catalog add` then adds"
 	return command

@@ -105,6 +105,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newRenewCertificateCommand(app),
 		newServerCommand(app),
 		newStoreCommand(app),
+		newRepairCommand(app),
 		newCatalogCommand(app),
 		newUpgradeCommand(app),
 		newBenchCommand(app),

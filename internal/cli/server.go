@@ -23,6 +23,7 @@ type serverReport struct {
 	State                 string   `json:"state"`
 	Up                    bool     `json:"up"`
 	Current               bool     `json:"current"`
+	InMaintenance         bool     `json:"maintenance"`
 	StoreCount            int      `json:"store_count"`
 	StoreErrors           []string `json:"store_errors"`
 	ReplicaCount          int64    `json:"replica_count"`
@@ -35,8 +36,9 @@ type serverReport struct {
 }
 
 func newServerCommand(app *application) *cobra.Command {
-	return newGroupCommand("server", "List, drain and remove block servers",
-		newServerListCommand(app), newServerDrainCommand(app), newServerRemoveCommand(app))
+	return newGroupCommand("server", "List, drain, remove and service block servers",
+		newServerListCommand(app), newServerDrainCommand(app), newServerRemoveCommand(app),
+		newServerMaintenanceCommand(app))
 }
 
 func newServerListCommand(app *application) *cobra.Command {
@@ -54,7 +56,7 @@ func newServerListCommand(app *application) *cobra.Command {
 			}
 			for _, server := range servers {
 				rows = append(rows, []string{
-					server.Name, server.Address, server.Machine, server.Rack, server.State, server.describeHealth(),
+					server.Name, server.Address, server.Machine, server.Rack, server.describeState(), server.describeHealth(),
 					strconv.Itoa(server.StoreCount), fmt.Sprint(server.ReplicaCount), fmt.Sprint(server.FormerReplicaCount),
 					units.FormatSize(server.UsedBytes), units.FormatSize(server.CapacityBytes),
 				})
@@ -117,7 +119,7 @@ func (a *application) setServerState(
 		return a.printMessage(result, "%s is %s", name, formatServerState(state))
 	}
 	subject := fmt.Sprintf("block server %q", name)
-	err := a.waitUntilDrained(ctx, subject, func() (drainProgress, error) {
+	err := a.waitUntilDrained(ctx, cluster, subject, func() (drainProgress, error) {
 		response, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListServers, &protocol.Empty{})
 		return describeServerDrain(response.GetServers(), name, subject), err
 	})
@@ -153,7 +155,7 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 		registration := server.Registration
 		reports = append(reports, serverReport{
 			Name: registration.Name, Address: registration.Address, Machine: registration.Machine, Rack: registration.Rack,
-			State: formatServerState(server.State), Up: server.Up, Current: server.Current,
+			State: formatServerState(server.State), Up: server.Up, Current: server.Current, InMaintenance: server.InMaintenance,
 			StoreCount: len(registration.Stores), StoreErrors: append([]string{}, server.StoreErrors...),
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
 			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
@@ -165,6 +167,13 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 
 func formatServerState(state protocol.ServerState) string {
 	return strings.ToLower(strings.TrimPrefix(state.String(), "SERVER_STATE_"))
+}
+
+func (s serverReport) describeState() string {
+	if s.InMaintenance {
+		return s.State + ", in maintenance"
+	}
+	return s.State
 }
 
 func (s serverReport) describeHealth() string {

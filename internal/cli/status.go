@@ -37,12 +37,14 @@ type statusReport struct {
 }
 
 type nodeReport struct {
-	Name       string `json:"name"`
-	Role       string `json:"role"`
-	Address    string `json:"address"`
-	Up         bool   `json:"up"`
-	Current    bool   `json:"current"`
-	StateCheck string `json:"state_check,omitempty"`
+	Name          string `json:"name"`
+	Role          string `json:"role"`
+	Address       string `json:"address"`
+	Up            bool   `json:"up"`
+	Current       bool   `json:"current"`
+	StateCheck    string `json:"state_check,omitempty"`
+	Rack          string `json:"rack,omitempty"`
+	InMaintenance bool   `json:"maintenance,omitempty"`
 }
 
 func newStatusCommand(app *application) *cobra.Command {
@@ -93,7 +95,7 @@ func newStatusReport(status *protocol.ClusterStatus) statusReport {
 	}
 	for _, node := range status.Nodes {
 		report.Nodes = append(report.Nodes, nodeReport{
-			node.Name, node.Role, node.Address, node.Up, node.Current, node.StateCheck,
+			node.Name, node.Role, node.Address, node.Up, node.Current, node.StateCheck, node.Rack, node.InMaintenance,
 		})
 	}
 	return report

@@ -205,7 +205,7 @@ func (a *application) setStoreState(
 		return a.printMessage(result, "%s is %s", subject, state)
 	}
 	isRemoval := request.State == protocol.ServerState_SERVER_STATE_REMOVED
-	err = a.waitUntilDrained(ctx, subject, func() (drainProgress, error) {
+	err = a.waitUntilDrained(ctx, cluster, subject, func() (drainProgress, error) {
 		stores, err := listStores(ctx, cluster, "")
 		index := slices.IndexFunc(stores, func(store *protocol.StoreInfo) bool { return store.Id == request.Id })
 		if index < 0 {

@@ -93,6 +93,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		newInfallibleTask(func(ctx context.Context) { files.run(ctx, filter, options.Catalog) }),
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
 		newInfallibleTask(func(ctx context.Context) { options.Catalog.FollowMembership(ctx, membershipPollInterval) }),
+		newLabelTask(node.Node, node.Rack, options.Catalog, server.GetLevel),
 		newInfallibleTask(stores.run),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),

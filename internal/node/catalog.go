@@ -171,13 +171,15 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	registerCheckHandler(&mux, node.Node, caller, &server.NodeCheck.Clients, &server.NodeCheck.LeaderClock)
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
-	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
+	handler := newHTTPHandler(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
+	handler.Handle("/targets", newDiscoveryHandler(server))
 	serverOptions := transport.ServerOptions{
 		GetLevel: server.Database.GetLocalLevel, AddPendingRequests: server.NodeCheck.Clients.AddPendingRequests,
 		GetProxyFlushInterval: server.Credits.GetFlushInterval,
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
-		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
+		newServingTask(node.Node, handler), newLabelTask(node.Node, node.Rack, catalog, server.Database.GetLocalLevel),
+		watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run), newInfallibleTask(keepalives.Run),
 		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
 }

@@ -28,9 +28,18 @@ const (
 func newHTTPTask(
 	node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source,
 ) func(context.Context) error {
-	handler := metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, node.GetCertificate))
+	return newServingTask(node, newHTTPHandler(node, role, mux, checkReadiness, source))
+}
+
+func newHTTPHandler(
+	node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source,
+) *http.ServeMux {
+	return metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, node.GetCertificate))
+}
+
+func newServingTask(node config.Node, handler http.Handler) func(context.Context) error {
 	return func(ctx context.Context) error {
-		address := cmp.Or(node.MetricsAddress, getDefaultMetricsAddress(node))
+		address := cmp.Or(node.MetricsAddress, getDefaultMetricsAddress(node.Address))
 		err := serveHTTP(ctx, address, handler)
 		switch {
 		case err == nil:
@@ -59,8 +68,8 @@ func serveProfiles(ctx context.Context, node config.Node) error {
 	return nil
 }
 
-func getDefaultMetricsAddress(node config.Node) string {
-	_, portText, _ := net.SplitHostPort(node.Address) // The address has been validated.
+func getDefaultMetricsAddress(nodeAddress string) string {
+	_, portText, _ := net.SplitHostPort(nodeAddress) // The address has been validated.
 	port, _ := strconv.Atoi(portText)
 	return fmt.Sprint("127.0.0.1:", port+metricsPortOffset)
 }

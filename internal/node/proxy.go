@@ -50,6 +50,7 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: getLevel, QueuedRequestCount: proxy.MaxQueuedRequestCount},
 		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, metrics.NewProxySource(server)),
+		newLabelTask(node.Node, node.Rack, catalog, getLevel),
 		registration.run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run),
 		newInfallibleTask(func(ctx context.Context) { saveCatalogAddresses(ctx, catalog, addressPath) }),
 	)

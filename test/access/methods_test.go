@@ -34,7 +34,7 @@ var methodsByCallers = map[string]string{
 	"user admin catalog unlisted":                            `GetWritablePartitions`,
 	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
-		ConfigureGC RunGC ListVersions Purge
+		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
@@ -48,6 +48,7 @@ var methodsByCallers = map[string]string{
 	"block-server removed":                `ListClosedTransactions AuthorizeUpload SendKeepalive`,
 	"block-server removed unlisted":       `SendServerHeartbeat`,
 	"block-server removed unlisted proxy": `ListRevocations`,
+	"catalog block-server proxy":          `SetNodeLabels`,
 	"catalog proxy":                       `SendKeepaliveSummary`,
 	"proxy": `AwaitCredits RegisterProxy ReadChangeFeeds ListChangeKeys
 		SubscribeCache RenewProxyCache`,

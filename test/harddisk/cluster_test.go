@@ -18,6 +18,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access/accesstest"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -26,8 +27,9 @@ import (
 )
 
 var (
-	serverCount   = flag.Int("servers", 6, "number of block servers")
-	cycleInterval = flag.Duration("cycle-interval", 2*time.Second, "time between garbage collection cycles")
+	serverCount      = flag.Int("servers", 6, "number of block servers")
+	cycleInterval    = flag.Duration("cycle-interval", 2*time.Second, "time between garbage collection cycles")
+	replicasPerStore = flag.Int("replicas-per-store", 0, "mean number of partitions on a disk, if not the default")
 )
 
 type cluster struct {
@@ -52,6 +54,7 @@ func runSizedCluster(t *testing.T, serverCount int, test func(*testing.T, *clust
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, duration: *duration, Cluster: memorycluster.New(memorycluster.Options{
 			Settings: initial, UsesPlacement: true,
+			ConfigureCatalog: func(options *catalogserver.Options) { options.ReplicasPerStore = *replicasPerStore },
 			Blocks: blocklayer.Options{
 				HasHardDisks: true, Directory: directory,
 				RunServer: func(ctx context.Context, server *blockserver.Server) { server.Run(ctx) },

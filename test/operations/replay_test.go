@@ -214,6 +214,8 @@ func (f *fixture) runEveryCommand() {
 	var stores []struct{ ID string }
 	f.RunJSON(f.t, &stores, "store", "ls", server.Name)
 	runCommands("store drain "+stores[0].ID+" --no-wait", "store drain "+stores[0].ID+" --cancel")
+	runCommands("server maintenance "+server.Name+" --for 1h --wait", "server maintenance "+server.Name+" --end")
+	runCommands("repair pause", "repair limit 1GB", "repair resume")
 	runCommands("server drain "+server.Name, "rm /deleted")
 	waitUntil(f.t, "blocks are freed", func() bool { return f.getGCStatus().FreedBytes >= 12*clustertest.BlockSize })
 	show, err := client.Stat(f.t.Context(), "/show")

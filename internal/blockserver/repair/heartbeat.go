@@ -143,6 +143,7 @@ func (h *heartbeatLoop) sendHeartbeat(
 	maps.Copy(h.acknowledged, sent)
 	h.updateStores(ctx, response)
 	h.applySettings(response)
+	h.setCopyLimit(response.IsRepairPaused, response.RepairBytesPerSecond)
 	h.applyMap(response)
 	h.viewVersion = response.ViewVersion
 	h.acknowledgement = &acknowledgement{request, sentAt, time.Duration(response.PacedInterval)}

@@ -56,8 +56,8 @@ func (r *replica) copyStreams(
 	fills := sched.NewGroup(r.service.options.Scheduler, 0)
 	isFinished := func(stream *copyStream) bool { return len(stream.keys) == 0 || stream.err != nil }
 	for active := slices.Clone(streams); len(active) > 0 && err == nil; active = slices.DeleteFunc(active, isFinished) {
-		err = r.store.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
-			batches := r.receiveBatches(ctx, active)
+		err = r.runCopyStep(ctx, urgency, func(maxBlockCount int) (byteCount int64, err error) {
+			batches := r.receiveBatches(ctx, active[:min(len(active), maxBlockCount)], maxBlockCount)
 			if err := r.store.fillPermits.Acquire(ctx); err != nil {
 				return 0, err
 			}
@@ -76,12 +76,12 @@ func (r *replica) copyStreams(
 	return received, errors.Join(err, fills.Wait())
 }
 
-// receiveBatches advances each of streams by one response, concurrently.
-func (r *replica) receiveBatches(ctx context.Context, streams []*copyStream) []receivedBatch {
+// receiveBatches advances each of streams by one response, concurrently, and by at most maxBlockCount blocks in all.
+func (r *replica) receiveBatches(ctx context.Context, streams []*copyStream, maxBlockCount int) []receivedBatch {
 	batches, requests := make([]receivedBatch, len(streams)), sched.NewGroup(r.service.options.Scheduler, 0)
 	for index, stream := range streams {
 		requests.Go(func() (err error) {
-			if batches[index], err = r.receiveBatch(ctx, stream); err != nil {
+			if batches[index], err = r.receiveBatch(ctx, stream, maxBlockCount/len(streams)); err != nil {
 				stream.err = fmt.Errorf("copy from block server %q: %w", stream.peer.Server, err)
 			}
 			return nil
@@ -92,8 +92,8 @@ func (r *replica) receiveBatches(ctx context.Context, streams []*copyStream) []r
 }
 
 // receiveBatch consumes a nonempty prefix of stream.keys. The batch lacks the blocks that the peer could not read.
-func (r *replica) receiveBatch(ctx context.Context, stream *copyStream) (receivedBatch, error) {
-	keys := stream.keys[:min(len(stream.keys), maxCopyRowCount)]
+func (r *replica) receiveBatch(ctx context.Context, stream *copyStream, maxBlockCount int) (receivedBatch, error) {
+	keys := stream.keys[:min(len(stream.keys), maxCopyRowCount, maxBlockCount)]
 	request := &protocol.CopyBlocksRequest{Store: stream.peer.Store, Partition: uint32(r.partition)}
 	for _, key := range keys {
 		request.Rows = append(request.Rows, encodeRow(store.Row{Key: key}))
@@ -113,6 +113,7 @@ func (r *replica) receiveBatch(ctx context.Context, stream *copyStream) (receive
 		return receivedBatch{payload: payload}, err
 	}
 	stream.keys = stream.keys[len(response.Pointers):]
+	r.copiedBytes.Add(int64(len(payload.Bytes)))
 	r.service.updateStatistics(func(statistics *Statistics) {
 		statistics.CopiedBlocks += int64(len(blocks))
 		statistics.CopiedBytes += int64(len(payload.Bytes))

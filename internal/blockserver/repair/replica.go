@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -61,6 +62,8 @@ type replica struct {
 	wakeup sched.Signal
 	// Only run's goroutine uses verified.
 	verified verification
+	// copiedBytes counts what the replica has received from its peers.
+	copiedBytes atomic.Int64
 
 	// Service.mutex guards the remaining fields.
 	target       target

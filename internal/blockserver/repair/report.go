@@ -40,7 +40,7 @@ func (p *progress) isOutdated(stored *store.Replica) bool {
 // report is the comparable form of a protocol.PartitionReport.
 type report struct {
 	condition
-	blockCount, liveBytes int64
+	blockCount, liveBytes, copiedBytes int64
 }
 
 // condition is the part of a report whose changes the leader needs at once.
@@ -57,12 +57,12 @@ func (r *replica) pollReport() report {
 	known := r.getProgress()
 	stored, hasCopy := r.store.GetReplica(r.partition)
 	if !hasCopy {
-		return report{}
+		return report{copiedBytes: r.copiedBytes.Load()}
 	}
 	if stored.IsMember && known.isOutdated(&stored) {
 		r.wakeup.Notify()
 	}
-	result := report{blockCount: stored.BlockCount, liveBytes: stored.LiveBytes}
+	result := report{blockCount: stored.BlockCount, liveBytes: stored.LiveBytes, copiedBytes: r.copiedBytes.Load()}
 	result.hasCopy, result.sync = true, known.sync
 	result.isUnaudited, result.isEmpty = stored.IsUnaudited, stored.BlockCount == 0
 	if stored.IsMember {
@@ -80,7 +80,7 @@ func (r report) encode(subject *replica) *protocol.PartitionReport {
 	return &protocol.PartitionReport{
 		Store: uint64(subject.store.ID()), Partition: uint32(subject.partition),
 		HasCopy: r.hasCopy, WritableGeneration: r.writableGeneration, Sync: r.sync,
-		BlockCount: r.blockCount, LiveBytes: r.liveBytes,
+		BlockCount: r.blockCount, LiveBytes: r.liveBytes, CopiedBytes: r.copiedBytes,
 		MissingCount: r.missingCount, UnavailableCount: r.unavailableCount, IsUnaudited: r.isUnaudited,
 	}
 }

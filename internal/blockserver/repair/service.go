@@ -74,6 +74,7 @@ type Service struct {
 	keepalives     *keepalive.Sender
 	// keepaliveAnswerTime is when the latest keepalive that the leader has answered was sent, or nil.
 	keepaliveAnswerTime atomic.Pointer[time.Duration]
+	copyLimit           atomic.Pointer[copyLimit]
 
 	// mutex also guards the shared fields of each store and replica.
 	mutex             sync.Mutex
@@ -101,6 +102,9 @@ type managedStore struct {
 	throttle        *throttle
 	fillPermits     *sched.Semaphore
 	settingsChanged sched.Signal
+	// Only the holder of throttle's turn uses the size and the start of the latest step that copyLimit covers.
+	lastCopyBytes int64
+	lastCopyTime  time.Duration
 	// replicas is written only by the heartbeat loop, under Service.mutex.
 	replicas map[block.PartitionID]*replica
 	// filledBlockCount is the part of the store's PutBlocks counter that is due to repair.
@@ -114,7 +118,7 @@ type managedStore struct {
 
 func newManagedStore(blockStore *store.Store, options Options) *managedStore {
 	d := &managedStore{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
-	d.fillPermits = sched.NewSemaphore(options.Scheduler, maxConcurrentFills)
+	d.fillPermits, d.lastCopyTime = sched.NewSemaphore(options.Scheduler, maxConcurrentFills), options.Scheduler.Now()
 	d.throttle = &throttle{
 		scheduler: options.Scheduler, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond),
 		nextStart: options.Scheduler.Now(), lastEnd: options.Scheduler.Now(),
@@ -136,6 +140,7 @@ func NewService(options Options) *Service {
 		Name: options.Name, Rack: options.Rack, ObserveAnswer: s.observeKeepaliveAnswer,
 	})
 	s.stores.Store(new([]*managedStore))
+	s.copyLimit.Store(&copyLimit{replaced: make(chan struct{})})
 	return s
 }
 

@@ -25,9 +25,13 @@ func (l *alertList) add(name, message, remedy string) {
 }
 
 // listAlerts returns the alerts about data first, then those about servers and capacity.
-func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
+func (s *summary) listAlerts(current settings.Settings, repair repairControl) []*protocol.Alert {
 	var alerts alertList
 	s.addReplicationAlerts(&alerts)
+	if repair.isPaused {
+		alerts.add("repair_paused", "repair, drains and rebalancing are paused, except for blocks that have one copy left",
+			"cowstore repair resume")
+	}
 	for _, server := range s.servers {
 		s.addServerAlerts(&alerts, server, current)
 	}
@@ -98,7 +102,7 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 			"check its address and firewall; moves from or to it wait until it answers or is stopped")
 	case server.Refusal != "":
 		alerts.add("block_server_refused", describeRefusal(name, server.Refusal), refusalRemedy)
-	case !server.Up:
+	case !server.Up && !server.InMaintenance:
 		alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, address),
 			"start it, or read its log if it is running; "+s.describeRepair(name, current))
 	}

@@ -16,7 +16,8 @@ import (
 type clusterMap struct {
 	version uint64
 	// eraBase is the value of eraBaseCounter.
-	eraBase uint64
+	eraBase       uint64
+	repairControl repairControl
 	// servers is sorted by name.
 	servers       []*serverEntry
 	serversByName map[string]*serverEntry
@@ -115,7 +116,7 @@ func (m *clusterMap) refresh(reader state.Reader) {
 	for _, id := range changedPartitions {
 		m.setPartition(getPartition(reader, id))
 	}
-	m.version, m.eraBase = version, eraBaseCounter.Get(reader)
+	m.version, m.eraBase, m.repairControl = version, eraBaseCounter.Get(reader), getRepairControl(reader)
 }
 
 func (m *clusterMap) setServer(row *placementpb.Server) {

@@ -103,9 +103,11 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		serverUpdates = append(serverUpdates, s.planStoreRecords(reader)...)
 		s.fills.annotateCluster(cluster, now, s.settings.CycleInterval)
 		isAwaitingServers := cluster.IsGrowing || s.detector.isAwaitingServers(now)
+		maintenanceNames := s.maintenanceNames
 		unlock()
 
 		writable := findWritableRoutes(cluster, routes)
+		writable.maintenanceNames = maintenanceNames
 		s.recordStandbyOffer(writable.Writable, now)
 		s.writable.Store(writable)
 		s.moves.annotateStores(cluster, now)
@@ -135,6 +137,7 @@ func (s *Service) recordPlan(plan policy.Plan, formerMemberUpdates []*placementp
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.backlog = plan.Backlog
 	s.statistics.CreatedPartitionCount += uint64(len(plan.Creations))
 	s.statistics.ReplacementCount += uint64(len(plan.Replacements))
 	for _, update := range formerMemberUpdates {

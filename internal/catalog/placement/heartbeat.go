@@ -109,7 +109,9 @@ func (s *Service) recordHeartbeat(reader state.Reader, server *serverEntry, requ
 	}
 	wasUp := s.detector.isUp(server, now)
 	if !wasUp {
-		server.outages.recordReturn(now, s.detector.measureOutage(server, now), s.settings.RepairDelay)
+		if !s.isInMaintenance(server) {
+			server.outages.recordReturn(now, s.detector.measureOutage(server, now), s.settings.RepairDelay)
+		}
 		server.probe.err, server.probe.nextTime = nil, now
 	}
 	if request.MapVersion == 0 {
@@ -128,6 +130,9 @@ func (s *Service) recordHeartbeat(reader state.Reader, server *serverEntry, requ
 	}
 	for _, report := range request.Reports {
 		if store := s.clusterMap.storesByID[report.Store]; store != nil && store.server == server {
+			if request.MapVersion != 0 {
+				s.recordCopiedBytes(store, report)
+			}
 			s.clusterMap.setReport(store, report.Partition, report)
 		}
 	}
@@ -157,6 +162,9 @@ func (s *Service) buildHeartbeatResponse(
 		Settings:            view.settings.Encode(),
 		FeatureLevel:        view.level.Encode(),
 		ViewVersion:         view.version,
+
+		IsRepairPaused:       view.repair.isPaused,
+		RepairBytesPerSecond: s.getStoreRepairLimit(),
 	}
 	if server.contact.sendsKeepalives {
 		response.PacedInterval = int64(s.getPacedInterval())

@@ -25,6 +25,8 @@ type writableRoutes struct {
 	routes             []*protocol.Route
 	err                error
 	canCreatePartition bool
+	// maintenanceNames are those that the controller knew.
+	maintenanceNames []string
 }
 
 func findWritableRoutes(cluster *policy.Cluster, routes []*protocol.Route) *writableRoutes {

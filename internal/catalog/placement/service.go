@@ -12,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -27,6 +28,7 @@ func RegisterCommands(machine *state.Machine) {
 	setStoreStateCommand.Register(machine, applySetStoreState)
 	createPartitionsCommand.Register(machine, applyCreatePartitions)
 	updatePartitionsCommand.Register(machine, applyUpdatePartitions)
+	configureRepairCommand.Register(machine, applyConfigureRepair)
 }
 
 // Options are the dependencies of a Service.
@@ -41,6 +43,8 @@ type Options struct {
 	GetReleasedSweepState func(state.Reader) frontier.SweepState
 	// ListFaultDurations returns, by address, how long a server that is up has been unable to work with the others.
 	ListFaultDurations func() map[string]time.Duration
+	// ListNamesInMaintenance returns sorted names. It may be nil.
+	ListNamesInMaintenance func(state.Reader) []string
 	// NewWorkerCheck is that of the garbage collector.
 	NewWorkerCheck func(state.Reader) func(address string) bool
 	// PollInterval is the period of the controller and of every block server's heartbeats. 0 derives it from the settings.
@@ -78,6 +82,11 @@ type Service struct {
 	growthDeadline time.Duration
 	moves          moveHistory
 	fills          fillHistory
+	// maintenanceNames is replaced and never modified.
+	maintenanceNames []string
+	// backlog is that of the controller's latest plan.
+	backlog policy.Backlog
+	copies  copyMeter
 	// summary is nil or the latest result of computeSummary.
 	summary    *summary
 	statistics Statistics
@@ -108,6 +117,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListStores, s.handleListStores)
 	rpc.Handle(mux, protocol.AddStore, s.handleAddStore)
 	rpc.Handle(mux, protocol.SetStoreState, s.handleSetStoreState)
+	rpc.Handle(mux, protocol.GetRepairStatus, s.handleGetRepairStatus)
+	rpc.Handle(mux, protocol.ConfigureRepair, s.handleConfigureRepair)
 }
 
 // Statistics returns the service's counters.
@@ -132,6 +143,9 @@ func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 	}
 	s.clusterMap.refresh(reader)
 	s.settings = s.options.GetSettings(reader)
+	if s.options.ListNamesInMaintenance != nil {
+		s.maintenanceNames = s.options.ListNamesInMaintenance(reader)
+	}
 	s.detector.interval = s.options.PollInterval
 	if s.detector.interval == 0 {
 		s.detector.interval = min(s.settings.PollInterval(), protocol.DefaultHeartbeatInterval)

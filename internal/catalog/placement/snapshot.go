@@ -16,6 +16,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 	cluster := &policy.Cluster{
 		Partitions: make([]policy.Partition, len(s.clusterMap.partitions)), ReplicasPerStore: s.options.ReplicasPerStore,
 		RepairDelay: s.settings.RepairDelay, MinFreeBytes: int64(s.settings.BlockSize), IsGrowing: now < s.growthDeadline,
+		IsPaused: s.clusterMap.repairControl.isPaused,
 	}
 	faultDurations := s.options.ListFaultDurations()
 	for _, server := range s.clusterMap.servers {
@@ -25,6 +26,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 			liveness, downtime = policy.Down, faultDuration
 		}
 		isFaulty = isFaulty || s.detector.isUnreachable(server)
+		isInMaintenance := s.isInMaintenance(server)
 		for _, store := range server.stores {
 			liveness, downtime := liveness, downtime
 			if store.isOpening() {
@@ -34,7 +36,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 			cluster.Stores = append(cluster.Stores, &policy.Store{
 				Index: store.index, ID: block.StoreID(store.id),
 				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
-				Liveness: liveness, Downtime: downtime, IsDraining: !store.isActive(),
+				Liveness: liveness, Downtime: downtime, IsDraining: !store.isActive(), IsInMaintenance: isInMaintenance,
 				EarlierDowntime: server.outages.getDowntime(now - downtime),
 				IsUnreliable:    server.outages.isFlapping(now, cluster.RepairDelay) || isFaulty,
 				UsedBytes:       store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),

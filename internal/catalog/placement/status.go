@@ -36,6 +36,7 @@ type summary struct {
 	damagedPartitions []uint32
 	// freeBytes is what uploads may still use on the active servers.
 	freeBytes int64
+	copyBacklog
 
 	underReplicatedBlockCount, unavailableBlockCount int64
 	// Partitions that lack a member, that have an unaudited one, and in which a member has not listed every peer.
@@ -130,7 +131,7 @@ func (s *Service) countStoresByFileSystem() map[fileSystemID]int64 {
 
 func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
-	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
+	info.Up, info.InMaintenance = s.detector.isUp(server, s.options.Scheduler.Now()), s.isInMaintenance(server)
 	if info.Up {
 		info.StoreErrors = server.contact.storeErrors
 		if s.detector.isUnreachable(server) {
@@ -177,6 +178,7 @@ func (s *summary) addPartition(
 	partition *partitionEntry, snapshot *policy.Partition, owners []replicaOwner, eraBase uint64,
 ) {
 	summary := partition.getMemberSummary()
+	s.copyBacklog.addPartition(partition, snapshot)
 	for index, member := range snapshot.Members {
 		owner := owners[member.Store.Index]
 		owner.store.MemberCount++
@@ -226,8 +228,8 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 		result.vacantPartitionCount+result.unauditedPartitionCount+result.unsyncedPartitionCount == 0
 	for _, server := range result.servers {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
-			Name: server.Registration.Name, Role: "block-server", Address: server.Registration.Address,
-			Up: server.Up, Current: server.Current,
+			Name: server.Registration.Name, Role: protocol.BlockServerRole, Address: server.Registration.Address,
+			Up: server.Up, Current: server.Current, Rack: server.Registration.Rack,
 		})
 		status.UsedBytes += uint64(server.UsedBytes)
 		status.CapacityBytes += uint64(server.CapacityBytes)
@@ -235,7 +237,7 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 	}
 	status.Healthy = status.Healthy && isHealthy
 	status.UnderReplicatedBlocks = uint64(result.underReplicatedBlockCount)
-	status.Alerts = append(status.Alerts, result.listAlerts(s.settings)...)
+	status.Alerts = append(status.Alerts, result.listAlerts(s.settings, s.clusterMap.repairControl)...)
 }
 
 func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*protocol.ListServersResponse, error) {

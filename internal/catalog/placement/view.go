@@ -34,14 +34,18 @@ type view struct {
 	settings settings.Settings
 	level    feature.Level
 	interval time.Duration
+	repair   repairControl
 }
 
 // updateView returns the current view, whose version changes with its content. It requires the mutex.
 func (s *Service) updateView(reader state.Reader) *view {
 	level, current := state.GetLevel(reader), &s.view
 	if !current.equals(s.detector.serverLists) || current.settings != s.settings || current.level != level ||
-		current.interval != s.detector.interval {
-		*current = view{s.options.Scheduler.Uint64() | 1, s.detector.serverLists, s.settings, level, s.detector.interval}
+		current.interval != s.detector.interval || current.repair != s.clusterMap.repairControl {
+		*current = view{
+			s.options.Scheduler.Uint64() | 1, s.detector.serverLists, s.settings, level, s.detector.interval,
+			s.clusterMap.repairControl,
+		}
 	}
 	return current
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/marks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodes"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/proxies"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -98,6 +99,7 @@ type Server struct {
 	Credits    *credits.Service
 	// Watches has the topics that the catalog pushes. They are added in New.
 	Watches *watch.Hub
+	operations
 
 	name      string
 	scheduler sched.Scheduler
@@ -125,6 +127,7 @@ func RegisterCommands(machine *state.Machine) {
 	audit.RegisterCommands(machine)
 	gc.RegisterCommands(machine)
 	placement.RegisterCommands(machine)
+	registerOperationCommands(machine)
 	proxies.RegisterCommands(machine)
 	backup.RegisterCommands(machine)
 	statecheck.RegisterCommands(machine)
@@ -154,7 +157,7 @@ func New(options Options) *Server {
 	}
 	server.NodeCheck = nodecheck.NewService(nodecheck.Options{
 		Scheduler: scheduler, Caller: options.Caller, ListNodes: server.listNodes, RoundInterval: options.PollInterval,
-		Name: options.Identity.Name, SetUnfitReplicas: options.SetUnfitReplicas, TokenKey: options.TokenKey,
+		Name: options.Identity.Name, SetUnfitReplicas: server.setUnfitReplicas, TokenKey: options.TokenKey,
 	})
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,
@@ -167,6 +170,8 @@ func New(options Options) *Server {
 		NewWorkerCheck:        func(reader state.Reader) func(string) bool { return server.Collector.NewWorkerCheck(reader) },
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
+
+		ListNamesInMaintenance: nodes.ListNamesInMaintenance,
 	})
 	server.Proxies = proxies.NewService(proxies.Options{
 		Scheduler: scheduler, Database: database, Caller: options.Caller, PingInterval: options.PollInterval,
@@ -253,6 +258,7 @@ func New(options Options) *Server {
 		newLeaderTask("lock", server.Locks.RunLeader),
 		newLeaderTask("mount cache", server.runMountCache),
 	}
+	server.addOperations()
 	return server
 }
 
@@ -265,6 +271,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.mounts.RegisterHandlers(mux)
 	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)
+	s.registerOperationHandlers(mux)
 	s.Proxies.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
 	s.Combiner.RegisterHandlers(mux)

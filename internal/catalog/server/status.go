@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodes"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/upgrade"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -43,6 +44,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Placement.ReportStatus(reader, status)
 	s.NodeCheck.ReportStatus(status)
 	s.Proxies.ReportStatus(reader, status)
+	nodes.ReportStatus(reader, status)
 	s.Collector.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)

@@ -44,6 +44,8 @@ type Options struct {
 	Capacity int64 `toml:"capacity"`
 	// StoreCount is the number of stores of each block server. 0 means 1.
 	StoreCount int `toml:"store_count,omitzero"`
+	// RackCount racks, named rack-1 and so on, get the nodes of each role in turn. With 0, no node has a rack.
+	RackCount int `toml:"rack_count,omitzero"`
 	// HasHardDisks sets config.Store.SimulateHardDisk.
 	HasHardDisks bool `toml:"hard_disks,omitempty"`
 	// Settings are NAME=VALUE assignments that override the defaults.
@@ -64,6 +66,9 @@ func (o Options) validate() error {
 	}
 	if o.StoreCount < 0 || o.StoreCount > maxStoreCount {
 		return errcode.InvalidArgument.Errorf("stores=%d must be from 1 to %d", o.StoreCount, maxStoreCount)
+	}
+	if o.RackCount < 0 || o.RackCount > o.BlockServerCount {
+		return errcode.InvalidArgument.Errorf("racks=%d must be from 0 to block-servers=%d", o.RackCount, o.BlockServerCount)
 	}
 	return nil
 }
@@ -108,7 +113,7 @@ func Create(directory, executable string, options Options) (*Cluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		if err := authority.AddProxy(proxy, config.Proxy{}); err != nil {
+		if err := authority.AddProxy(proxy, config.Proxy{Rack: proxy.Rack}); err != nil {
 			return nil, err
 		}
 	}

@@ -47,7 +47,11 @@ func (m *manifest) allocateNode(role string) (provision.NodeOptions, error) {
 		}
 	}
 	m.Nodes = append(m.Nodes, node)
-	return provision.NodeOptions{Name: node.Name, Address: node.Address, MetricsAddress: node.MetricsAddress}, nil
+	options := provision.NodeOptions{Name: node.Name, Address: node.Address, MetricsAddress: node.MetricsAddress}
+	if m.RackCount > 0 {
+		options.Rack = fmt.Sprint("rack-", 1+(number-1)%m.RackCount)
+	}
+	return options, nil
 }
 
 // addBlockServer appends a block server that is its own failure domain, writes its configuration and returns its name.
@@ -66,5 +70,6 @@ func (m *manifest) addBlockServer(authority *provision.Authority) (string, error
 			Directory: directory, Capacity: config.Size(m.Capacity), SimulateHardDisk: m.HasHardDisks,
 		}
 	}
-	return options.Name, authority.AddBlockServer(options, config.BlockServer{Machine: options.Name, Stores: stores})
+	server := config.BlockServer{Machine: options.Name, Rack: options.Rack, Stores: stores}
+	return options.Name, authority.AddBlockServer(options, server)
 }

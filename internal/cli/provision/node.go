@@ -22,6 +22,8 @@ type NodeOptions struct {
 	Address        string
 	ListenAddress  string
 	MetricsAddress string
+	// Rack is that of a catalog replica. The configurations of the other roles have their own.
+	Rack string
 }
 
 // GetNodeConfigPath returns the path of the named node's configuration in a cluster directory.
@@ -93,6 +95,7 @@ func (a *Authority) AddProxy(options NodeOptions, proxy config.Proxy) error {
 func (a *Authority) writeCatalog(options NodeOptions) error {
 	catalog := config.Catalog{
 		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
+		Rack: options.Rack,
 	}
 	return a.writeNode(options, rpc.KindCatalog, &catalog.Node, &catalog)
 }

@@ -98,6 +98,10 @@ func (a *Authority) validateNewNode(node config.Node, document config.Document) 
 			err = cmp.Or(err, fmt.Errorf("address=%s is already that of catalog replica %s", address, member.Name))
 		}
 	}
+	if catalog, ok := document.(*config.Catalog); ok {
+		issued.Rack = catalog.Rack
+		err = cmp.Or(err, validateFailureDomain("rack", catalog.Rack))
+	}
 	if proxy, ok := document.(*config.Proxy); ok {
 		issued.Rack = proxy.Rack
 		err = cmp.Or(err, validateFailureDomain("rack", proxy.Rack))

@@ -363,6 +363,8 @@ type NodeStatus struct {
 	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
 	// For a catalog replica, how its state compares with the others': "match", "divergent", "disputed" or "unknown".
 	StateCheck    string `protobuf:"bytes,6,opt,name=state_check,json=stateCheck,proto3" json:"state_check,omitempty"`
+	Rack          string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
+	InMaintenance bool   `protobuf:"varint,8,opt,name=in_maintenance,json=inMaintenance,proto3" json:"in_maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +439,20 @@ func (x *NodeStatus) GetStateCheck() string {
 		return x.StateCheck
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetInMaintenance() bool {
+	if x != nil {
+		return x.InMaintenance
+	}
+	return false
 }
 
 type ClusterStatus struct {
@@ -559,7 +575,7 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06remedy\x18\x03 \x01(\tR\x06remedy\x12\x1a\n" +
-	"\bcritical\x18\x04 \x01(\bR\bcritical\"\x99\x01\n" +
+	"\bcritical\x18\x04 \x01(\bR\bcritical\"\xd4\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -568,7 +584,9 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x1f\n" +
 	"\vstate_check\x18\x06 \x01(\tR\n" +
-	"stateCheck\"\x94\x02\n" +
+	"stateCheck\x12\x12\n" +
+	"\x04rack\x18\a \x01(\tR\x04rack\x12%\n" +
+	"\x0ein_maintenance\x18\b \x01(\bR\rinMaintenance\"\x94\x02\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +

@@ -494,7 +494,9 @@ type PartitionReport struct {
 	// The missing rows of which no listed peer has a copy.
 	UnavailableCount int64 `protobuf:"varint,9,opt,name=unavailable_count,json=unavailableCount,proto3" json:"unavailable_count,omitempty"`
 	// The replica joined when no peer had a copy, and no sweep has yet added missing rows for the live blocks.
-	IsUnaudited   bool `protobuf:"varint,10,opt,name=is_unaudited,json=isUnaudited,proto3" json:"is_unaudited,omitempty"`
+	IsUnaudited bool `protobuf:"varint,10,opt,name=is_unaudited,json=isUnaudited,proto3" json:"is_unaudited,omitempty"`
+	// What the replica has received from its peers since the process started. It is 0 from v0.3.0.
+	CopiedBytes   int64 `protobuf:"varint,11,opt,name=copied_bytes,json=copiedBytes,proto3" json:"copied_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -597,6 +599,13 @@ func (x *PartitionReport) GetIsUnaudited() bool {
 		return x.IsUnaudited
 	}
 	return false
+}
+
+func (x *PartitionReport) GetCopiedBytes() int64 {
+	if x != nil {
+		return x.CopiedBytes
+	}
+	return 0
 }
 
 type ServerHeartbeatRequest struct {
@@ -890,9 +899,12 @@ type ServerHeartbeatResponse struct {
 	// previous heartbeat by at least this many nanoseconds.
 	PacedInterval int64 `protobuf:"varint,33,opt,name=paced_interval,json=pacedInterval,proto3" json:"paced_interval,omitempty"`
 	// Changes with the lists of servers and stores, the settings, the interval and the feature level.
-	ViewVersion   uint64 `protobuf:"fixed64,34,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ViewVersion uint64 `protobuf:"fixed64,34,opt,name=view_version,json=viewVersion,proto3" json:"view_version,omitempty"`
+	// These restrict each store's copies of the blocks that have more than one. 0 is no limit.
+	IsRepairPaused       bool  `protobuf:"varint,35,opt,name=is_repair_paused,json=isRepairPaused,proto3" json:"is_repair_paused,omitempty"`
+	RepairBytesPerSecond int64 `protobuf:"varint,36,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -1026,6 +1038,20 @@ func (x *ServerHeartbeatResponse) GetPacedInterval() int64 {
 func (x *ServerHeartbeatResponse) GetViewVersion() uint64 {
 	if x != nil {
 		return x.ViewVersion
+	}
+	return 0
+}
+
+func (x *ServerHeartbeatResponse) GetIsRepairPaused() bool {
+	if x != nil {
+		return x.IsRepairPaused
+	}
+	return false
+}
+
+func (x *ServerHeartbeatResponse) GetRepairBytesPerSecond() int64 {
+	if x != nil {
+		return x.RepairBytesPerSecond
 	}
 	return 0
 }
@@ -1322,6 +1348,7 @@ type ServerInfo struct {
 	DrainShortfallBytes int64 `protobuf:"varint,26,opt,name=drain_shortfall_bytes,json=drainShortfallBytes,proto3" json:"drain_shortfall_bytes,omitempty"`
 	// The partitions that keep a removed server that is down in the cluster, because it may have a last copy.
 	LastCopyCount int64 `protobuf:"varint,27,opt,name=last_copy_count,json=lastCopyCount,proto3" json:"last_copy_count,omitempty"`
+	InMaintenance bool  `protobuf:"varint,28,opt,name=in_maintenance,json=inMaintenance,proto3" json:"in_maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1500,13 @@ func (x *ServerInfo) GetLastCopyCount() int64 {
 		return x.LastCopyCount
 	}
 	return 0
+}
+
+func (x *ServerInfo) GetInMaintenance() bool {
+	if x != nil {
+		return x.InMaintenance
+	}
+	return false
 }
 
 type ListServersResponse struct {
@@ -1685,7 +1719,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"sync_round\x18\x02 \x01(\x04R\tsyncRound\x12*\n" +
 	"\x11has_skipped_peers\x18\x03 \x01(\bR\x0fhasSkippedPeers\x12C\n" +
-	"\rconfirmations\x18\x04 \x03(\v2\x1d.cowstore.ReleaseConfirmationR\rconfirmations\"\xf0\x02\n" +
+	"\rconfirmations\x18\x04 \x03(\v2\x1d.cowstore.ReleaseConfirmationR\rconfirmations\"\x93\x03\n" +
 	"\x0fPartitionReport\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x19\n" +
@@ -1699,7 +1733,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\x12+\n" +
 	"\x11unavailable_count\x18\t \x01(\x03R\x10unavailableCount\x12!\n" +
 	"\fis_unaudited\x18\n" +
-	" \x01(\bR\visUnaudited\"\xbf\x04\n" +
+	" \x01(\bR\visUnaudited\x12!\n" +
+	"\fcopied_bytes\x18\v \x01(\x03R\vcopiedBytes\"\xbf\x04\n" +
 	"\x16ServerHeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
@@ -1739,7 +1774,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xe6\x05\n" +
+	"\bRELEASED\x10\x03\"\xc7\x06\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1757,7 +1792,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0frelay_addresses\x18\x1f \x03(\tR\x0erelayAddresses\x12%\n" +
 	"\x0efaulty_servers\x18  \x03(\tR\rfaultyServers\x12%\n" +
 	"\x0epaced_interval\x18! \x01(\x03R\rpacedInterval\x12!\n" +
-	"\fview_version\x18\" \x01(\x06R\vviewVersion\x1a@\n" +
+	"\fview_version\x18\" \x01(\x06R\vviewVersion\x12(\n" +
+	"\x10is_repair_paused\x18# \x01(\bR\x0eisRepairPaused\x125\n" +
+	"\x17repair_bytes_per_second\x18$ \x01(\x03R\x14repairBytesPerSecond\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
@@ -1775,7 +1812,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"\xc0\x05\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\xe7\x05\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1796,7 +1833,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x15incomplete_move_count\x18\x18 \x01(\x03R\x13incompleteMoveCount\x122\n" +
 	"\x15unreadable_move_count\x18\x19 \x01(\x03R\x13unreadableMoveCount\x122\n" +
 	"\x15drain_shortfall_bytes\x18\x1a \x01(\x03R\x13drainShortfallBytes\x12&\n" +
-	"\x0flast_copy_count\x18\x1b \x01(\x03R\rlastCopyCount\"E\n" +
+	"\x0flast_copy_count\x18\x1b \x01(\x03R\rlastCopyCount\x12%\n" +
+	"\x0ein_maintenance\x18\x1c \x01(\bR\rinMaintenance\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +

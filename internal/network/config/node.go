@@ -74,6 +74,8 @@ type Catalog struct {
 	DataDirectory string `toml:"data_directory"`
 	// MarkerDirectory holds the restart marker (R14). It must be on tmpfs.
 	MarkerDirectory string `toml:"marker_directory"`
+	// Rack makes the replica part of that rack's maintenance.
+	Rack string `toml:"rack,omitempty"`
 	// CAKey signs the certificates of new users, and renewals.
 	CAKey string `toml:"ca_key,omitempty" json:"-"`
 	Node

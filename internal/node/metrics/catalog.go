@@ -29,6 +29,7 @@ func NewCatalogSource(replica *consensus.Replica, server *catalogserver.Server) 
 		// The read fails on every replica but the leader.
 		_ = server.Database.Read(ctx, func(reader state.Reader) error {
 			addCluster(scrape, server.BuildStatus(reader))
+			addRepair(scrape, server.Placement.GetRepairStatus(reader))
 			addCollector(scrape, server.Collector.GetStatus(reader))
 			addBackups(scrape, server.Backups.GetStatus(reader))
 			addGauge(scrape, "cluster_leases", "Live client leases.", server.Catalog.Statistics().LiveLeases)
@@ -92,6 +93,9 @@ func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
 		labeled := scrape.withLabels(prometheus.Labels{"name": member.Name, "role": member.Role})
 		addFlag(labeled, "cluster_node_up", "Whether the leader hears from the node.", member.Up)
 		addFlag(labeled, "cluster_node_current", "Whether the node has caught up.", member.Current)
+		if member.InMaintenance {
+			addFlag(labeled, "cluster_node_maintenance", "Whether the node is in maintenance.", true)
+		}
 		if member.StateCheck != "" {
 			labeled = scrape.withLabels(prometheus.Labels{"name": member.Name, "result": member.StateCheck})
 			addFlag(labeled, "cluster_state_check", "Result of comparing a catalog replica's state with the others'.", true)
@@ -104,6 +108,15 @@ func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
 	for name, count := range countByName {
 		addGauge(scrape.withLabels(prometheus.Labels{"alert": name}), "cluster_alerts",
 			"Alerts that `cowstore status` shows.", count)
+	}
+}
+
+func addRepair(scrape Scrape, status *protocol.RepairStatus) {
+	for kind, progress := range map[string]*protocol.CopyProgress{
+		"repair": status.Repair, "drain": status.Drain, "rebalance": status.Rebalance,
+	} {
+		addGauge(scrape.withLabels(prometheus.Labels{"kind": kind}), "cluster_remaining_copy_bytes",
+			"Bytes that are yet to be copied between stores.", progress.RemainingBytes)
 	}
 }
 

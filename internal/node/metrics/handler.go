@@ -12,7 +12,7 @@ import (
 )
 
 // NewHandler returns a node's HTTP endpoints. It instruments mux, which must have all of its handlers.
-func NewHandler(mux *rpc.Mux, checkReadiness func() error, sources ...Source) http.Handler {
+func NewHandler(mux *rpc.Mux, checkReadiness func() error, sources ...Source) *http.ServeMux {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	for _, source := range sources {

@@ -34,6 +34,8 @@ type Cluster struct {
 	IsGrowing bool
 	// Fluctuation is the range of ComputeFill over the last GC cycles.
 	Fluctuation float64
+	// IsPaused means that no planned move begins.
+	IsPaused bool
 }
 
 // ComputeFill returns the fraction of the stores' total capacity that is in use.
@@ -70,6 +72,8 @@ type Store struct {
 	Liveness      Liveness
 	Downtime      time.Duration
 	IsDraining    bool
+	// IsInMaintenance means that the server is about to stop, or is expected to return.
+	IsInMaintenance bool
 	// EarlierDowntime is the part of earlier outages that counts towards repair_delay.
 	EarlierDowntime time.Duration
 	// IsUnreliable means that the server keeps going down, or accepts no connections. It is the last choice for a replica.
@@ -81,6 +85,9 @@ type Store struct {
 	// PutLatency is the recent mean, or near 0 if the store has had no puts.
 	PutLatency time.Duration
 }
+
+// isInService reports whether the store is up, and is expected to stay so with its partitions.
+func (s *Store) isInService() bool { return s.Liveness == Up && !s.IsDraining && !s.IsInMaintenance }
 
 // Direction tells whether a store sent or received a partition.
 type Direction uint8

@@ -75,7 +75,7 @@ func (p *planner) planCreations() {
 // keepWritableWithout creates partitions if too few would be writable without excludedRack, which may be empty.
 func (p *planner) keepWritableWithout(excludedRack string) {
 	isUsable := func(store *Store) bool {
-		return store.Liveness == Up && store.FreeBytes >= p.MinFreeBytes &&
+		return store.Liveness == Up && !store.IsInMaintenance && store.FreeBytes >= p.MinFreeBytes &&
 			(excludedRack == "" || store.Rack != excludedRack)
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
@@ -118,7 +118,7 @@ func (c *Cluster) CanCreatePartition() bool {
 }
 
 func (c *Cluster) isDestination(store *Store) bool {
-	return store.Liveness == Up && !store.IsDraining && store.FreeBytes >= c.MinFreeBytes
+	return store.isInService() && store.FreeBytes >= c.MinFreeBytes
 }
 
 func (c *Cluster) countCreatablePartitions() int {

@@ -69,7 +69,7 @@ func (p *planner) planRebalancing() {
 		return cmp.Or(cmp.Compare(p.getLoad(a), p.getLoad(b)), cmp.Compare(a.Index, b.Index))
 	}
 	sources := slices.DeleteFunc(slices.Clone(p.Stores), func(store *Store) bool {
-		return store.Liveness != Up || store.IsDraining || !p.canSend(store)
+		return !store.isInService() || !p.canSend(store)
 	})
 	slices.SortFunc(sources, compareLoads)
 	// Some partitions must stay writable without any one machine, however large it is.

@@ -66,9 +66,10 @@ type Creation struct {
 type Plan struct {
 	Replacements []Replacement
 	Creations    []Creation
+	Backlog
 }
 
-// ComputePlan returns the changes to make now. Applying it and calling again converges to an empty Plan.
+// ComputePlan returns the changes to make now. Applying it and calling again converges to a Plan without any.
 func ComputePlan(cluster *Cluster, source rand.Source) Plan {
 	if cluster.HasUnknownLiveness() {
 		return Plan{}
@@ -80,8 +81,15 @@ func ComputePlan(cluster *Cluster, source rand.Source) Plan {
 	p.planRepairs()
 	p.planCreations()
 	if !cluster.IsGrowing && len(p.plan.Replacements)+len(p.plan.Creations) == 0 {
-		p.planMoves()
+		imbalanceBytes, fillingStoreCount := p.estimateImbalance(), p.countFillingStores()
+		if p.planMoves(); p.isRebalancing() {
+			p.plan.ImbalanceBytes = imbalanceBytes
+		}
+		if cluster.IsPaused {
+			return Plan{Backlog: Backlog{fillingStoreCount, p.plan.ImbalanceBytes}}
+		}
 	}
+	p.plan.FillingStoreCount = p.countFillingStores()
 	return p.plan
 }
 
@@ -93,6 +101,8 @@ type allocation struct {
 	// incomingBytes is the size of the incomingCount partitions that the store has yet to copy.
 	incomingBytes                int64
 	incomingCount, outgoingCount int
+	// isFilling means that the store has blocks to copy.
+	isFilling bool
 }
 
 type planner struct {
@@ -148,6 +158,7 @@ func (p *planner) addPartition(partition *Partition) {
 			allocated.partitions = make([]*Partition, 0, ReplicasPerStore*5/4)
 		}
 		allocated.partitions = append(allocated.partitions, partition)
+		allocated.isFilling = allocated.isFilling || member.IsFilling()
 		p.allocate(partition, member.Store, member.IsComplete)
 	}
 	for _, former := range partition.FormerMembers {
@@ -178,6 +189,7 @@ func (p *planner) replace(partition *Partition, old, destination *Store, reason 
 		p.allocations[old.Index].outgoingCount++
 	}
 	p.allocate(partition, destination, false)
+	p.allocations[destination.Index].isFilling = true
 	p.chargeReserves(destination, partition.Bytes)
 	p.isReplaced[partition.ID] = true
 	p.plan.Replacements = append(p.plan.Replacements, replacement)

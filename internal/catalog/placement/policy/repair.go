@@ -120,14 +120,14 @@ func (p *Partition) hasSource() bool {
 }
 
 func (p *planner) findExpiredMember(partition *Partition) *Store {
-	delay := p.RepairDelay
-	if partition.hasLastCopy() {
+	delay, hasLastCopy := p.RepairDelay, partition.hasLastCopy()
+	if hasLastCopy {
 		delay = p.lastCopyDelay
 	}
 	for _, member := range partition.Members {
 		store := member.Store
 		isExpired := store.Downtime >= delay || store.EarlierDowntime+store.Downtime >= p.RepairDelay
-		if store.Liveness == Down && (isExpired || store.IsDraining) {
+		if store.Liveness == Down && (isExpired || store.IsDraining) && (hasLastCopy || !store.IsInMaintenance) {
 			return store
 		}
 	}

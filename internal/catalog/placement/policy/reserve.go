@@ -97,7 +97,7 @@ func MeasureDrainShortfall(cluster *Cluster, source rand.Source) []int64 {
 			}
 			others := partition.listOtherStores(member.Store)
 			isCandidate := func(store *Store) bool {
-				return store.Liveness == Up && !store.IsDraining && isEligible(store, partition, others)
+				return store.isInService() && isEligible(store, partition, others)
 			}
 			if destination := p.chooseDestination(partition, others, p.uploadReserve); destination != nil {
 				p.replace(partition, member.Store, destination, Drain)

@@ -36,6 +36,8 @@ type Writable struct {
 	cumulativeWeights []float64
 	// IsStandby means that only standby partitions accept uploads.
 	IsStandby bool
+	// NeedsMaintainedStores means that only partitions with a member in maintenance accept uploads.
+	NeedsMaintainedStores bool
 }
 
 // ListPartitions returns the writable partitions. The caller must not modify them.
@@ -47,9 +49,18 @@ func FindWritable(cluster *Cluster) (Writable, error) {
 	shares := computeFreeShares(cluster)
 	reduceSlowShares(cluster, shares)
 	reduceFillingShares(cluster, shares)
-	for _, isStandby := range []bool{false, true} {
-		if writable := collectWritable(cluster, shares, isStandby); len(writable.partitions) > 0 {
-			return writable, nil
+	preferredShares := slices.Clone(shares)
+	for index, store := range cluster.Stores {
+		if store.IsInMaintenance {
+			preferredShares[index] = 0
+		}
+	}
+	for preference, shares := range [][]float64{preferredShares, shares} {
+		for _, isStandby := range []bool{false, true} {
+			if writable := collectWritable(cluster, shares, isStandby); len(writable.partitions) > 0 {
+				writable.NeedsMaintainedStores = preference > 0
+				return writable, nil
+			}
 		}
 	}
 	return Writable{}, explainUnwritable(cluster)
