@@ -14,7 +14,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -91,21 +90,6 @@ func encodeCommit(b *testing.B, sender *client, request *protocol.CommitRequest)
 	command, err := commitCommand.Encode(&catalogpb.Commit{Caller: sender.newCaller(sender.ctx), Request: request})
 	require.NoError(b, err)
 	return command
-}
-
-// BenchmarkLargestCommit clones as many files as one commit allows. Other commits wait until it has been applied.
-func BenchmarkLargestCommit(b *testing.B) {
-	alice := newBenchmarkClient(b)
-	paths := alice.createFiles("/show/shot", limits.MaxOperationsPerCommit)
-	operations := make([]*protocol.Operation, len(paths))
-	for commitCount := 0; b.Loop(); commitCount++ {
-		b.StopTimer()
-		for index, path := range paths {
-			operations[index] = newClone(path, fmt.Sprintf("/show/copy-%d/%d", commitCount, index), 0)
-		}
-		b.StartTimer()
-		alice.requireCommit(operations...)
-	}
 }
 
 func measureDuration(run func()) time.Duration {

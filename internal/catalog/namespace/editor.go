@@ -23,15 +23,20 @@ type editor struct {
 	measuredEntryCount int
 	budget             *workBudget
 	lastStampedVersion uint64
-	lastTouchedKey     state.Key
-	quotas             affectedQuotas
-	charges            []metadataCharge
+	// touchedKeys has the entries of the last directories whose times have been advanced, the newest first.
+	touchedKeys [2]state.Key
+	quotas      affectedQuotas
+	charges     []metadataCharge
 	// coauthors are the users of a merge's patches, other than caller.
 	coauthors []string
+	// targets and sources resolve the operations' paths.
+	targets, sources pathResolver
+	usage            usageBuffer
 }
 
 func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
 	e := &editor{entryWriter: newEntryWriter(tx, caller), permissions: loadCallerPermissions(tx, caller)}
+	e.targets.writer = &e.entryWriter
 	if e.level >= feature.Level2 {
 		e.budget = &workBudget{}
 		e.quotas.budget = e.budget
@@ -41,6 +46,7 @@ func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
 
 // finishCommand ends each successful use of an editor.
 func (e *editor) finishCommand() error {
+	e.usage.flushRows(e.tx, 0)
 	// Exceeding the quota itself is the better explanation.
 	turnoverError := e.settleTurnover()
 	e.storeRecord()
@@ -110,6 +116,10 @@ func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileI
 		e.appendChange(protocol.Change_ADDED, limits.JoinPath(target.names[:index+1]), location.Parent, directory)
 		target.ancestors = append(target.ancestors, directory.Inode)
 	}
+	if len(createdSizes) == 0 {
+		return nil
+	}
+	e.usage.flushRows(e.tx, 0)
 	var added usage
 	for index := range slices.Backward(target.ancestors) {
 		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, added)
@@ -171,6 +181,9 @@ func (e *editor) changeAttributes(file *protocol.FileInfo, changes *protocol.Att
 	}
 	if changes.ModifiedTime != nil {
 		file.ModifiedTime = *changes.ModifiedTime
+	}
+	if len(file.ExtendedAttributes)+len(changes.SetExtendedAttributes) == 0 {
+		return nil
 	}
 	values := map[string][]byte{}
 	for _, attribute := range file.ExtendedAttributes {

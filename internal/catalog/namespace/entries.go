@@ -39,44 +39,8 @@ type resolvedPath struct {
 	file *protocol.FileInfo
 	// text caches String.
 	text string
-}
-
-// resolvePath validates and follows an absolute path. It accepts an existing path that exceeds the limits, so that
-// a tree that v0.1.0 admitted can be read. validatePaths keeps such a path out of the log.
-func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
-	names, err := limits.SplitLongPath(path)
-	if err != nil {
-		return nil, err
-	}
-	resolved := resolveNames(reader, names)
-	if isCanonical := measurePath(names).length == uint64(len(path)); isCanonical {
-		resolved.text = path
-	}
-	if resolved.file == nil {
-		err = limits.CheckPath(path, names)
-	}
-	return resolved, err
-}
-
-func resolveNames(reader state.Reader, names []string) *resolvedPath {
-	resolved := &resolvedPath{names: names, ancestors: make([]uint64, 0, len(names))}
-	if resolved.isRoot() {
-		resolved.file = entries.Get(reader, newEntryKey(0, ""))
-	}
-	directory := uint64(rootInode)
-	for index, name := range names {
-		resolved.ancestors = append(resolved.ancestors, directory)
-		if index == len(names)-1 {
-			resolved.file = entries.Get(reader, newEntryKey(directory, name))
-			break
-		}
-		header := entryHeaders.Get(reader, newEntryKey(directory, name))
-		if header.GetType() != directoryType {
-			break
-		}
-		directory = header.Inode
-	}
-	return resolved
+	// readCost counts the attributes and KiB of the entries that were read to resolve the path.
+	readCost int
 }
 
 // resolveDirectory is resolveVisiblePath for a path that must be a directory.
@@ -112,8 +76,10 @@ func (p *resolvedPath) getLocation() *catalogpb.Location {
 }
 
 func (p *resolvedPath) getEntryKey() state.Key {
-	location := p.getLocation()
-	return newEntryKey(location.Parent, location.Name)
+	if p.isRoot() {
+		return newEntryKey(0, "")
+	}
+	return newEntryKey(p.getParentInode(), p.names[len(p.names)-1])
 }
 
 // getParentInode returns 0 for the root. Every ancestor must exist.

@@ -54,9 +54,10 @@ func (e *editor) recordLink(target *resolvedPath, origin pathExtent, removed, ad
 	if err := extent.addNames(target.names...).checkLimits(); err != nil && isLengthened {
 		return fmt.Errorf("cannot link the directory at %q: %w", target, err)
 	}
-	for index, directory := range slices.Backward(target.ancestors) {
+	rows := e.usage.loadAncestors(e.tx, target.ancestors)
+	for index := range slices.Backward(rows) {
 		extent = extent.addNames(target.names[index])
-		updateDirectory(e.tx, directory, removed, added, extent)
+		rows[index].replacePart(e.level, removed, added, extent)
 	}
 	return nil
 }

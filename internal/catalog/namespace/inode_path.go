@@ -120,8 +120,12 @@ func NewPathExpander(database *state.Database) func(path string) string {
 // resolveOperation returns operation's target, and replaces its inode paths with absolute ones. The earlier operations
 // of the commit may have moved those inodes, so their quotas are known only now.
 func (e *editor) resolveOperation(operation *protocol.Operation) (*resolvedPath, error) {
+	if !hasInodePath(operation) {
+		return e.targets.resolvePath(e.tx, operation.Path)
+	}
+	e.usage.flushRows(e.tx, 0)
 	target, err := resolveCallerPath(e.tx, e.permissions, operation.Path)
-	if err != nil || !hasInodePath(operation) {
+	if err != nil {
 		return target, err
 	}
 	operation.Path = target.String()

@@ -7,7 +7,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -20,24 +19,33 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	if err := e.authorizeOperation(target, operation); err != nil {
 		return nil, err
 	}
-	sourceNames := splitSourcePath(operation)
-	e.budget.chargeSteps(len(target.names) + len(sourceNames))
+	source, err := e.resolveSource(operation)
+	if err != nil {
+		return nil, err
+	}
+	e.budget.chargeSteps(len(target.names) + len(source.names))
+	e.budget.chargeReads(e.level, target.readCost+source.readCost)
+	if target.file.GetType() == directoryType || source.file.GetType() == directoryType || operation.GetRestore() != nil {
+		// The operation may move a directory, or read its usage.
+		e.targets.previous, e.sources.previous = nil, nil
+		e.usage.flushRows(e.tx, 0)
+	}
 	previous, previousVersion := target.file, target.file.GetVersion()
 	removed, added := getUsage(e.tx, previous), usage{}
 	// An exhausted budget ends a search early, so it explains any other error.
-	if err := e.changeTarget(target, operation); err != nil {
+	if err := e.changeTarget(target, source, operation); err != nil {
 		return nil, cmp.Or(e.budget.checkLimits(), err)
 	}
 	if operation.GetRemove() == nil {
-		if err := e.storeTarget(target, operation.Attributes); err != nil {
+		if err := e.storeTarget(target, operation.Attributes, previous == nil); err != nil {
 			return nil, err
 		}
 		added = getUsage(e.tx, target.file)
 		e.logOperation(target, operation, previous, previousVersion)
 	}
 	if target.file == previous {
-		updateUsage(e.tx, target.ancestors, removed, added)
-	} else if err := e.recordLink(target, measurePath(sourceNames), removed, added); err != nil {
+		e.updateAncestors(target, removed, added)
+	} else if err := e.recordLink(target, measurePath(source.names), removed, added); err != nil {
 		return nil, err
 	}
 	e.chargeTurnover(operationEffect{
@@ -45,18 +53,27 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	})
 	path := target.String()
 	e.budget.chargeEntry(path, target.file)
-	if len(target.file.ExtendedAttributes) > maxCheapAttributeCount {
-		e.tx.MarkCostlyRow()
-	}
 	return summarizeFile(path, target.file), e.budget.checkLimits()
 }
 
-// splitSourcePath returns the components of operation's source, which is valid or absent.
-func splitSourcePath(operation *protocol.Operation) (names []string) {
+// noSource is the source of an operation that has none.
+var noSource = &resolvedPath{}
+
+func (e *editor) resolveSource(operation *protocol.Operation) (*resolvedPath, error) {
 	if path := operation.GetSourcePath(); path != "" {
-		names, _ = limits.SplitPath(path)
+		return e.sources.resolvePath(e.tx, path)
 	}
-	return names
+	return noSource, nil
+}
+
+// updateAncestors records that the entry at path has changed from removed to added.
+func (e *editor) updateAncestors(path *resolvedPath, removed, added usage) {
+	if removed != added {
+		rows := e.usage.loadAncestors(e.tx, path.ancestors)
+		for index := range rows {
+			rows[index].replacePart(e.level, removed, added, pathExtent{})
+		}
+	}
 }
 
 // logOperation appends the change of an operation that has stored target. renameEntry logs its own.
@@ -90,7 +107,7 @@ func (e *editor) logRename(source, target *resolvedPath) {
 	}
 }
 
-func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges) error {
+func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges, wasAbsent bool) error {
 	if err := e.changeAttributes(target.file, changes); err != nil {
 		return err
 	}
@@ -98,14 +115,18 @@ func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeCh
 		e.stampChange(target.file)
 	}
 	if target.file.Type == directoryType {
-		e.lastTouchedKey = nil
+		clear(e.touchedKeys[:])
 	}
-	e.putEntry(target.getEntryKey(), target.file)
+	if key := target.getEntryKey(); wasAbsent {
+		e.insertEntry(key, target.file)
+	} else {
+		e.putEntry(key, target.file)
+	}
 	return nil
 }
 
 // changeTarget updates target.file and every row except the target's own entry, which executeOperation writes once.
-func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operation) error {
+func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.Operation) error {
 	precondition := operation.Precondition
 	switch kind := operation.Kind.(type) {
 	case *protocol.Operation_Write:
@@ -123,9 +144,9 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
 		})
 	case *protocol.Operation_Clone:
-		return e.cloneFile(target, precondition, kind.Clone)
+		return e.cloneFile(target, source, precondition, kind.Clone)
 	case *protocol.Operation_Rename:
-		return e.renameEntry(target, precondition, kind.Rename)
+		return e.renameEntry(target, source, precondition, kind.Rename)
 	case *protocol.Operation_MakeDirectory:
 		if err := target.checkPrecondition(precondition); err != nil || target.file.GetType() == directoryType {
 			return err
@@ -205,11 +226,9 @@ func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo) e
 	return nil
 }
 
-func (e *editor) cloneFile(target *resolvedPath, precondition *protocol.Precondition, clone *protocol.CloneFile) error {
-	sourcePath, err := resolvePath(e.tx, clone.SourcePath)
-	if err != nil {
-		return err
-	}
+func (e *editor) cloneFile(
+	target, sourcePath *resolvedPath, precondition *protocol.Precondition, clone *protocol.CloneFile,
+) error {
 	source, err := e.newHistory().findVersion(sourcePath, clone.SourceVersion)
 	if err := cmp.Or(err, target.checkPrecondition(precondition)); err != nil {
 		return err
@@ -220,11 +239,9 @@ func (e *editor) cloneFile(target *resolvedPath, precondition *protocol.Precondi
 	return e.writeContent(target, source)
 }
 
-func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precondition, rename *protocol.Rename) error {
-	source, err := resolvePath(e.tx, rename.SourcePath)
-	if err != nil {
-		return err
-	}
+func (e *editor) renameEntry(
+	target, source *resolvedPath, precondition *protocol.Precondition, rename *protocol.Rename,
+) error {
 	if err := cmp.Or(source.checkExists(rename.SourceVersion), target.checkPrecondition(precondition)); err != nil {
 		return err
 	}
@@ -235,7 +252,7 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 	case slices.Contains(target.ancestors, moved.Inode):
 		return errcode.InvalidArgument.Errorf("cannot move directory %q to %q, which is inside it", source, target)
 	}
-	updateUsage(e.tx, source.ancestors, getUsage(e.tx, moved), usage{})
+	e.updateAncestors(source, getUsage(e.tx, moved), usage{})
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
 		e.addVersion(target.file, target.String(), moved.Root)

@@ -1,7 +1,6 @@
 package namespace
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
@@ -13,19 +12,32 @@ import (
 // prefetchCommit reads command's lease, the entries that it names, and the versions that it would supersede or use as a
 // base.
 func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
-	_ = limitReads(reader, func() { prefetchOperations(reader, command) }) // The applier reads the rest.
-}
-
-func prefetchOperations(reader state.Reader, command *catalogpb.Commit) {
 	loadLease(reader, block.TransactionID(command.Request.GetAttempt().GetTransaction()).Lease())
+	var targets, sources pathResolver
+	readCost := 0
+	prefetchPath := func(resolver *pathResolver, path string) (resolved *resolvedPath) {
+		// applyCommit reports an invalid path.
+		if inode, remainder := limits.CutInodePath(path); inode != 0 {
+			resolved, _ = resolveInodePath(reader, inode, remainder)
+		} else {
+			resolved, _ = resolver.resolvePath(reader, path)
+		}
+		if resolved != nil {
+			readCost += resolved.readCost
+		}
+		return resolved
+	}
 	for _, operation := range command.Request.Operations {
+		if readCost > maxReadCost {
+			return
+		}
 		var targetVersion uint64
-		if target := prefetchPath(reader, operation.Path); target != nil && target.file != nil {
+		if target := prefetchPath(&targets, operation.Path); target != nil && target.file != nil {
 			targetVersion = target.file.Version
 			versions.Has(reader, state.NewKey(targetVersion))
 		}
 		if sourcePath := operation.GetSourcePath(); sourcePath != "" {
-			if source := prefetchPath(reader, sourcePath); source != nil && operation.GetRename() != nil {
+			if source := prefetchPath(&sources, sourcePath); source != nil && operation.GetRename() != nil {
 				locations.Has(reader, state.NewKey(source.file.GetInode()))
 			}
 		}
@@ -40,13 +52,6 @@ func prefetchBase(reader state.Reader, version uint64) {
 		versionRoots.Has(reader, state.NewKey(row.Family, version))
 		locations.Has(reader, state.NewKey(row.Inode))
 	}
-}
-
-// prefetchPath returns nil for an invalid path, which applyCommit reports.
-func prefetchPath(reader state.Reader, path string) *resolvedPath {
-	inode, remainder := limits.CutInodePath(path)
-	resolved, _ := resolveInodePath(reader, cmp.Or(inode, rootInode), remainder)
-	return resolved
 }
 
 // prefetchRenewal reads command's lease, the versions that it would pin or unpin, and the results that it would drop.

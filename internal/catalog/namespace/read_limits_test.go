@@ -1,17 +1,16 @@
 package namespace
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -26,60 +25,32 @@ func newManyAttributes(path string) *protocol.Operation {
 }
 
 func TestAttributesOfSourcesCountAgainstACommit(t *testing.T) {
-	c := newFixture(t).newClient("alice")
-	c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newManyAttributes("/source"))
-	clones := slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)
-	c.requireRefusal(errcode.LimitExceeded, clones...)
-	c.requireCommit(clones[:20]...)
-}
-
-func TestNoCommitOvertakesAScreenedOneBesideCostlyEntries(t *testing.T) {
-	requireNoOvertaking(t, newManyAttributes("/other"), withForce(newRename("/other", "/source")))
-	requireNoOvertaking(t, newRemove("/other", false), newManyAttributes("/source"))
-}
-
-func requireNoOvertaking(t *testing.T, earlier, concurrent *protocol.Operation) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newFixture(t).newClient("alice")
-		require.NoError(t, c.searchCostlyRows(t.Context()))
-		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newCreate("/other", 1), earlier)
-		request, result := c.newCommit(concurrent), make(chan error, 1)
-		c.log.beforePropose = func([]byte) error {
-			c.log.beforePropose = nil
-			go func() {
-				_, err := c.Commit(c.ctx, request)
-				result <- err
-			}()
-			synctest.Wait()
-			require.Empty(t, result)
-			return nil
-		}
-		c.requireCommit(slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
-		require.NoError(t, <-result)
-	})
-}
-
-func TestCostlyEntriesOfAnInstalledStateAreFound(t *testing.T) {
-	source, target := newFixture(t).newClient("alice"), newFixture(t)
-	for index, operation := range []*protocol.Operation{
-		newCreate("/file", 1), newManyAttributes("/file"), newRemove("/file", false),
-	} {
-		source.requireCommit(operation)
-		_, _, content := source.machine.OpenSnapshot()
-		require.NoError(t, errors.Join(target.machine.StageSnapshot(content), content.Close()))
-		require.NoError(t, target.machine.InstallSnapshot())
-		require.True(t, target.options.Database.MayHaveCostlyRows())
-		require.NoError(t, target.searchCostlyRows(t.Context()))
-		require.Equal(t, index > 0, target.options.Database.MayHaveCostlyRows())
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
+		c := newFixtureAtLevel(t, level).newClient("alice")
+		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newManyAttributes("/source"))
+		clones := slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)
+		c.requireRefusal(errcode.LimitExceeded, clones...)
+		c.requireCommit(clones[:20]...)
 	}
 }
 
-func TestScreenedCommitKeepsItsInodePaths(t *testing.T) {
+func TestAttributesThatArriveBeforeTheLogEntryCountAgainstACommit(t *testing.T) {
 	c := newFixture(t).newClient("alice")
-	require.NoError(t, c.searchCostlyRows(t.Context()))
+	c.requireCommit(newCreate("/source", 1), newCreate("/target", 1))
+	c.log.beforePropose = func([]byte) error {
+		c.log.beforePropose = nil
+		c.requireCommit(newManyAttributes("/source"))
+		return nil
+	}
+	c.requireRefusal(errcode.LimitExceeded,
+		slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
+}
+
+func TestScreenedCommitKeepsItsInodePaths(t *testing.T) {
+	c := newFixtureAtLevel(t, feature.Level2).newClient("alice")
 	directory := c.requireCommit(newMakeDirectory("/before"))
 	var operations []*protocol.Operation
-	for index := range maxUnmeteredOperationCount + 1 {
+	for index := range maxUnscreenedOperationCount + 1 {
 		operations = append(operations, newMakeDirectory(limits.JoinInodePath(directory.Inode, fmt.Sprint(index))))
 	}
 	c.log.beforePropose = func([]byte) error {

@@ -11,8 +11,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
+
+// A commit of at most maxUnscreenedOperationCount operations cannot read much more than maxReadCost.
+const maxUnscreenedOperationCount = 16
 
 // Commit executes all of the request's operations or none (R6). A result is final for the attempt, and a resent
 // attempt is not executed again (R7).
@@ -59,11 +63,6 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 		}
 	}
 	if refusal == nil {
-		unlock, err := s.lockForScreening(ctx, command.Request)
-		if err != nil {
-			return nil, err
-		}
-		defer unlock()
 		if refusal, err = s.screenCommit(ctx, command); err != nil {
 			return nil, err
 		}
@@ -85,7 +84,7 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 }
 
 // screenCommit returns the refusal of a check that applying the commit omits, or nil. No feature level checks the
-// initial administrator's revocation or bounds the rows that are read.
+// initial administrator's revocation, and those below 3 do not bound the rows that are read.
 func (s *Service) screenCommit(
 	ctx context.Context, command *catalogpb.Commit,
 ) (refusal *protocol.CommitResult, err error) {
@@ -96,8 +95,8 @@ func (s *Service) screenCommit(
 			}
 		})
 	}
-	isSmall := len(command.Request.Operations) <= maxUnmeteredOperationCount
-	if err != nil || refusal != nil || isSmall {
+	isSmall := len(command.Request.Operations) <= maxUnscreenedOperationCount
+	if err != nil || refusal != nil || isSmall || s.options.Database.GetLocalLevel() >= feature.Level3 {
 		return refusal, err
 	}
 	result, err := s.simulateCommit(command)
@@ -109,15 +108,12 @@ func (s *Service) screenCommit(
 
 // simulateCommit executes command on this replica's state, and discards its writes. result may be nil.
 func (s *Service) simulateCommit(command *catalogpb.Commit) (result *protocol.CommitResult, err error) {
-	err = s.options.Database.SimulateCommand(s.options.Database.GetLocalLevel(), func(tx *state.Tx) error {
+	err = s.options.Database.SimulateCommand(feature.Level3, func(tx *state.Tx) error {
 		if GetEpoch(tx) == 0 {
 			return nil // The replica has an empty disk, and so no root directory.
 		}
 		request := proto.CloneOf(command.Request) // Executing it replaces its inode paths.
-		cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, request, nil) })
-		if cause != nil {
-			result = newRefusal(cause)
-		}
+		result = executeCommit(tx, command.Caller, request, nil)
 		return nil
 	})
 	return result, err

@@ -29,10 +29,12 @@ func (e *editor) stampVersion(file *protocol.FileInfo) {
 // touchParent advances the times of the directory in which child is linked or unlinked.
 func (e *editor) touchParent(child *resolvedPath) { e.touchDirectory(child.getParent().getEntryKey()) }
 
-// touchDirectory writes the row once for consecutive changes to one directory.
+// touchDirectory writes the row once for consecutive changes to one directory, or from feature level 3 on to two, as
+// renames make them.
 func (e *editor) touchDirectory(key state.Key) {
-	if e.level >= feature.Level2 && !bytes.Equal(key, e.lastTouchedKey) {
-		e.lastTouchedKey = key
+	isTouched := bytes.Equal(key, e.touchedKeys[0]) || e.level >= feature.Level3 && bytes.Equal(key, e.touchedKeys[1])
+	if e.level >= feature.Level2 && !isTouched {
+		e.touchedKeys = [...]state.Key{bytes.Clone(key), e.touchedKeys[0]}
 		directory := entries.Get(e.tx, key)
 		previousChangedTime, previousModifiedTime := directory.ChangedTime, directory.ModifiedTime
 		e.stampChange(directory)

@@ -3,18 +3,23 @@ package namespace
 import (
 	"cmp"
 
-	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
-	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// stepsPerDeletedEntry is the cost of finding a trash row, relative to that of a path component.
-const stepsPerDeletedEntry = 8
+const (
+	// stepsPerDeletedEntry is the cost of finding a trash row, relative to that of a path component.
+	stepsPerDeletedEntry = 8
+	// maxReadCost bounds the sum of a commit's resolvedPath.readCost. It allows for reading each row of a commit that
+	// uses all of its steps several times.
+	maxReadCost      = 4 * limits.MaxStepsPerCommit
+	bytesPerReadCost = 1024
+)
 
 // workBudget bounds the time and memory of one commit. Work stops once it is exhausted, and the commit is then refused,
 // so every charge is part of the stored format. A nil workBudget is unlimited.
-type workBudget struct{ stepCount, resultSize int }
+type workBudget struct{ stepCount, readCost, resultSize int }
 
 // chargeSteps reports whether the work may continue.
 func (b *workBudget) chargeSteps(count int) bool {
@@ -23,6 +28,13 @@ func (b *workBudget) chargeSteps(count int) bool {
 	}
 	b.stepCount += count
 	return b.stepCount <= limits.MaxStepsPerCommit
+}
+
+// chargeReads accounts for resolving a path. Below feature level 3 only the leader's screening does that.
+func (b *workBudget) chargeReads(level feature.Level, readCost int) {
+	if level >= feature.Level3 {
+		b.readCost += readCost
+	}
 }
 
 // chargeEntry accounts for an entry that an operation has written and returns.
@@ -52,31 +64,6 @@ func (b *workBudget) checkLimits() error {
 	return cmp.Or(
 		limits.Check("number of steps (path components, quotas, deleted entries and attributes) in one commit",
 			b.stepCount, limits.MaxStepsPerCommit),
+		limits.Check("number of attributes, and KiB of entries, that one commit reads", b.readCost, maxReadCost),
 		limits.Check("size of a commit's result in bytes", b.resultSize, limits.MaxCommitResultSize))
-}
-
-// The work budget omits the attributes of rows that a commit only reads: sources, replaced entries and ancestors. Its
-// charges cannot change, so the leader meters those rows before it proposes the commit.
-const (
-	// maxReadCost allows for reading each row of a commit that uses its whole budget several times.
-	maxReadCost = 4 * limits.MaxStepsPerCommit
-	// A row costs 1 for each attribute, and for each bytesPerReadCost.
-	bytesPerReadCost = 1024
-	// A commit of at most maxUnmeteredOperationCount operations cannot cost much more than maxReadCost.
-	maxUnmeteredOperationCount = 16
-)
-
-// limitReads runs work until the rows that it decodes exceed maxReadCost.
-func limitReads(reader state.Reader, work func()) error {
-	cost := 0
-	state.RunMetered(reader, func(row any, size int) bool {
-		switch cost += size / bytesPerReadCost; decoded := row.(type) {
-		case *protocol.FileInfo:
-			cost += len(decoded.ExtendedAttributes)
-		case *catalogpb.TrashEntry:
-			cost += len(decoded.File.GetExtendedAttributes())
-		}
-		return cost <= maxReadCost
-	}, work)
-	return limits.Check("number of attributes, and KiB of entries, that one commit reads", cost, maxReadCost)
 }

@@ -2,7 +2,6 @@ package state
 
 import (
 	"slices"
-	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
@@ -21,9 +20,8 @@ type Tx struct {
 	// speculation is nil unless the command has no log entry yet. storage.writerMutex guards it.
 	speculation *speculation
 	// encoded is reused for the value of each write.
-	encoded       []byte
-	hasCostlyRows atomic.Bool
-	recentEvents  recentEvents
+	encoded      []byte
+	recentEvents recentEvents
 }
 
 // undoRecord has either a write, or the change of one reference count.

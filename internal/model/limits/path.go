@@ -68,11 +68,21 @@ func JoinPath(names []string) string {
 
 // CleanPath validates path and returns its canonical form.
 func CleanPath(path string) (string, error) {
+	if isShortAndCanonical(path) {
+		return path, nil
+	}
 	names, err := SplitPath(path)
 	if err != nil {
 		return "", err
 	}
 	return JoinPath(names), nil
+}
+
+// isShortAndCanonical accepts most of the paths that CleanPath leaves as they are. Their length excludes every limit.
+func isShortAndCanonical(path string) bool {
+	return len(path) <= min(MaxNameLength, MaxPathDepth) && strings.HasPrefix(path, "/") &&
+		!strings.HasSuffix(path, "/") && !strings.Contains(path, "//") && !strings.Contains(path, "/.") &&
+		!strings.ContainsRune(path, 0) && utf8.ValidString(path)
 }
 
 // ContainsPath reports whether path is ancestor or is below it. Both are canonical.

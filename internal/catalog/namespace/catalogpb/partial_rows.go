@@ -1,6 +1,10 @@
 package catalogpb
 
-import "google.golang.org/protobuf/encoding/protowire"
+import (
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
 
 // TrimRow returns the part of an encoded FileInfo that has the header's fields.
 func (*EntryHeader) TrimRow(encoded []byte) []byte {
@@ -12,6 +16,15 @@ func (*EntryHeader) TrimRow(encoded []byte) []byte {
 func (*ChangeRecordTasks) TrimRow(encoded []byte) []byte {
 	const lastFieldNumber = 13 // reserved for ChangeRecordTasks in history.proto
 	return encoded[:findFieldsEnd(encoded, lastFieldNumber)]
+}
+
+// DecodeEntryHeader returns the type and the inode of an encoded FileInfo, or zeros if encoded is empty or malformed.
+func DecodeEntryHeader(encoded []byte) (protocol.FileType, uint64) {
+	var header EntryHeader
+	if header.UnmarshalVT(header.TrimRow(encoded)) != nil {
+		return 0, 0
+	}
+	return header.Type, header.Inode
 }
 
 // DecodeStartRevision returns the start_revision of an encoded FileInfo.
