@@ -3,6 +3,7 @@ package transport
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
@@ -11,8 +12,21 @@ import (
 // v0.1.0 closes the connection at an unknown kind, and only refuses an unknown method.
 const cancelMethodID = 215
 
-// sendCancellation does not wait for the connection.
-func (c *connection) sendCancellation(requestID uint32) {
+// maxRetransmissionCount timeouts in a row take 1.4 s on a LAN, and TCP then waits longer than a new connection would.
+const maxRetransmissionCount = 3
+
+var errPartitioned = errors.New("the peer acknowledges no packet")
+
+// abandonRequest cancels a request, and does not wait for the connection. It closes a partitioned connection that no
+// other call uses, so that the next call succeeds as soon as the partition has healed.
+func (c *connection) abandonRequest(requestID uint32) {
+	c.mutex.Lock()
+	isLastCall := len(c.waiters) == 1
+	c.mutex.Unlock()
+	if isLastCall && c.stream.socket.readTCPInfo().Retransmits >= maxRetransmissionCount {
+		c.fail(errPartitioned)
+		return
+	}
 	header := frameHeader{kind: kindOneWay, method: cancelMethodID, requestID: requestID}
 	// A failure closes the connection, which cancels all of its requests.
 	go func() { _ = c.stream.sendFrame(c.lifetime, header, nil, nil) }()

@@ -118,7 +118,7 @@ func (c *connection) call(
 			return result.message, result.failure
 		case <-ctx.Done():
 			err = getContextError(ctx)
-			c.sendCancellation(requestID)
+			c.abandonRequest(requestID)
 		}
 	}
 	c.takeWaiter(requestID)

@@ -11,10 +11,16 @@ func (c *Client) CountSegments(address string) (sentCount, retransmittedCount ui
 	if pooled == nil || pooled.socket.Load() == nil {
 		return 0, 0
 	}
-	_ = pooled.socket.Load().raw.Control(func(descriptor uintptr) { // A closed socket has no counts.
-		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			sentCount, retransmittedCount = info.Data_segs_out, info.Total_retrans-info.Dsack_dups
+	info := pooled.socket.Load().readTCPInfo()
+	return info.Data_segs_out, info.Total_retrans - info.Dsack_dups
+}
+
+// readTCPInfo returns zeros for a closed socket.
+func (s *rawSocket) readTCPInfo() (info unix.TCPInfo) {
+	_ = s.raw.Control(func(descriptor uintptr) {
+		if current, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			info = *current
 		}
 	})
-	return sentCount, retransmittedCount
+	return info
 }
