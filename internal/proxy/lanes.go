@@ -38,7 +38,8 @@ var laneNames = [protocol.LaneCount]string{"read", "write", "bulk"}
 type lane struct {
 	*flow.Queue
 	scheduler sched.Scheduler
-	maxDelay  time.Duration
+	index     protocol.Lane
+	backlog   *backlogLimiter
 	// lastAnswer is a time of the scheduler.
 	lastAnswer   atomic.Int64
 	waitingCount atomic.Int64
@@ -47,12 +48,20 @@ type lane struct {
 }
 
 func newLanes(scheduler sched.Scheduler) (lanes [protocol.LaneCount]*lane) {
-	for index, options := range laneOptions {
-		options.Name, options.Capacity = "the catalog", protocol.InitialWindow
-		lanes[index] = &lane{Queue: flow.New(scheduler, options), scheduler: scheduler, maxDelay: options.MaxDelay}
+	backlog := newBacklogLimiter(scheduler)
+	for index := range protocol.LaneCount {
+		lanes[index] = &lane{
+			Queue: newLaneQueue(scheduler, index, protocol.InitialWindow), scheduler: scheduler, index: index, backlog: backlog,
+		}
 		lanes[index].lastAnswer.Store(int64(scheduler.Now()))
 	}
 	return lanes
+}
+
+func newLaneQueue(scheduler sched.Scheduler, index protocol.Lane, capacity int64) *flow.Queue {
+	options := laneOptions[index]
+	options.Name, options.Capacity = "the catalog", capacity
+	return flow.New(scheduler, options)
 }
 
 // forwardRequest sends a client's request to the catalog within the credits of its lane.
@@ -94,45 +103,60 @@ func selectPriority(ctx context.Context, method *rpc.Descriptor) flow.Priority {
 }
 
 // runAdmitted is a catalogclient.AdmitFunc for request.
-func (l *lane) runAdmitted(ctx context.Context, request flow.Request, try func(context.Context) error) (err error) {
+func (l *lane) runAdmitted(ctx context.Context, request flow.Request, try func(context.Context) error) error {
+	backlogTicket, err := l.backlog.acquireWindow(ctx, l.index, request)
+	if err != nil {
+		return convertWaitError(ctx, err)
+	}
+	defer backlogTicket.Release()
 	ticket := l.TryAcquire(request)
 	if ticket == nil {
 		if ticket, err = l.acquireCredits(ctx, request); err != nil {
-			return err
+			return convertWaitError(ctx, err)
 		}
 	}
 	defer ticket.Release()
+	start := l.scheduler.Now()
 	// The request has been admitted, so the replica must not put it last.
 	if err = try(rpc.WithPriority(ctx, max(rpc.GetPriority(ctx), flow.PriorityNormal))); !rpc.IsUnanswered(err) {
-		l.lastAnswer.Store(int64(l.scheduler.Now()))
+		now := l.scheduler.Now()
+		l.lastAnswer.Store(int64(now))
+		l.backlog.recordLatency(l.index, now-start)
 	}
 	return err
 }
 
-// acquireCredits fails with errcode.Overloaded or errcode.Unreachable.
+// acquireCredits sheds no request while the replica is silent, as during an election, which must be only a delay.
 func (l *lane) acquireCredits(ctx context.Context, request flow.Request) (*flow.Ticket, error) {
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
-	for {
+	for maxDelay := laneOptions[l.index].MaxDelay; ; {
 		start := l.scheduler.Now()
 		ticket, err := l.Acquire(ctx, request)
-		switch now := l.scheduler.Now(); {
-		case err == nil:
-			return ticket, nil
-		case ctx.Err() != nil:
-			return nil, errcode.Unreachable.Errorf("the request was not sent to the catalog: %s", err.Error())
-		case l.maxDelay == 0 || now-max(start, time.Duration(l.lastAnswer.Load())) < l.maxDelay/2:
-			return nil, err
+		if silence := l.scheduler.Now() - max(start, time.Duration(l.lastAnswer.Load())); err == nil ||
+			ctx.Err() != nil || maxDelay == 0 || silence < maxDelay/2 {
+			return ticket, err
 		}
-		// The replica is silent, as during an election, which must be only a delay.
 	}
 }
 
-// GetQueueStatistics describes the queue of each lane by its name.
+// convertWaitError returns errcode.Overloaded or errcode.Unreachable, which both say that nothing was sent.
+func convertWaitError(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return errcode.Unreachable.Errorf("the request was not sent to the catalog: %s", err.Error())
+	}
+	return err
+}
+
+// GetQueueStatistics describes the queue of each lane by its name, and that of its late requests.
 func (p *Proxy) GetQueueStatistics() map[string]flow.Statistics {
 	statistics := map[string]flow.Statistics{}
 	for index, name := range laneNames {
-		statistics[name] = p.streams.lanes[index].GetStatistics()
+		described := p.streams.lanes[index]
+		statistics[name] = described.GetStatistics()
+		if queue := described.backlog.queues[index]; queue != nil {
+			statistics["late_"+name] = queue.GetStatistics()
+		}
 	}
 	return statistics
 }
