@@ -27,11 +27,14 @@ const (
 	// largeCommitCapacity bounds the operations that precede a small commit in the log, unless one commit has more.
 	largeCommitCapacity = 2000
 	maxWaitingLargeCost = 1 << 21
+	// maxLargeCommitPause keeps 64 of the largest commits within a client's default timeout.
+	maxLargeCommitPause = 150 * time.Millisecond
 )
 
 // admission has a queue for each kind of request whose rate follows the clients' load. Renewals, resolutions,
 // heartbeats and consensus pass no queue, because losing them creates more work.
 type admission struct {
+	scheduler      sched.Scheduler
 	reads, commits *flow.Queue
 	// merges hold their cost while block servers answer, so they must not share a queue with commits.
 	merges *flow.Queue
@@ -49,7 +52,8 @@ func newAdmission(scheduler sched.Scheduler, holdsTurn func(context.Context, uin
 		})
 	}
 	return &admission{
-		reads: newQueue(readCapacity), commits: newQueue(commitCapacity), merges: newQueue(commitCapacity),
+		scheduler: scheduler,
+		reads:     newQueue(readCapacity), commits: newQueue(commitCapacity), merges: newQueue(commitCapacity),
 		largeCommits: flow.New(scheduler, flow.Options{
 			Name: "the catalog's queue of large commits", Capacity: largeCommitCapacity, MaxWaitingCost: maxWaitingLargeCost,
 		}),
@@ -84,7 +88,12 @@ func (a *admission) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Ha
 			request.Cost = min(estimateSizeCost(body), maxSmallCommitCost)
 			ticket, err = a.merges.Acquire(ctx, request)
 		default:
-			ticket, err = a.admitCommit(ctx, request, body)
+			if a.classifyCommit(ctx, &request, body); request.Cost > maxSmallCommitCost {
+				return a.serveLargeCommit(ctx, request, func(ctx context.Context) (rpc.Message, error) {
+					return next(ctx, body, payload)
+				})
+			}
+			ticket, err = a.commits.Acquire(ctx, request)
 		}
 		if err != nil {
 			return rpc.Message{}, err
@@ -94,7 +103,8 @@ func (a *admission) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Ha
 	}
 }
 
-func (a *admission) admitCommit(ctx context.Context, request flow.Request, body []byte) (*flow.Ticket, error) {
+// classifyCommit sets the cost and the priority of request.
+func (a *admission) classifyCommit(ctx context.Context, request *flow.Request, body []byte) {
 	cost, loggedCost, transaction := summarizeCommit(body)
 	if request.Cost = cost; cost > maxSmallCommitCost {
 		request.Priority = flow.PriorityNormal
@@ -102,10 +112,29 @@ func (a *admission) admitCommit(ctx context.Context, request flow.Request, body 
 	if a.holdsTurn(ctx, transaction) {
 		request.Cost, request.Priority = loggedCost, flow.PriorityHigh
 	}
-	if request.Cost <= maxSmallCommitCost {
-		return a.commits.Acquire(ctx, request)
-	}
+}
+
+// serveLargeCommit keeps its cost for as long again as the commit took, if small commits arrived meanwhile. In that
+// pause the slowest replica catches up, so that its reads do not wait for one large commit after the other.
+func (a *admission) serveLargeCommit(
+	ctx context.Context, request flow.Request, commit func(context.Context) (rpc.Message, error),
+) (rpc.Message, error) {
 	// The wait, and the commit's own latency, must not hold a credit that small commits could use.
 	flow.GetTicket(ctx).Suspend()
-	return a.largeCommits.Acquire(ctx, request)
+	ticket, err := a.largeCommits.Acquire(ctx, request)
+	if err != nil {
+		return rpc.Message{}, err
+	}
+	startTime, smallCount := a.scheduler.Now(), a.commits.GetStatistics().AdmittedCount
+	response, err := commit(flow.WithTicket(ctx, ticket))
+	if a.commits.GetStatistics().AdmittedCount == smallCount {
+		ticket.Release()
+		return response, err
+	}
+	pause := min(a.scheduler.Now()-startTime, maxLargeCommitPause)
+	a.scheduler.Go(func() {
+		a.scheduler.Wait(context.Background(), nil, pause)
+		ticket.Release()
+	})
+	return response, err
 }

@@ -108,6 +108,18 @@ func TestSmallCommitWaitsForOneLargeCommit(t *testing.T) {
 	})
 }
 
+func TestLargeCommitsPauseOnlyBesideSmallOnes(t *testing.T) {
+	const operationCount = 3000
+	synctest.Test(t, func(t *testing.T) {
+		p, large := newCommitPipeline(), encodeCommit(t, 1, "/large", operationCount)
+		p.measureCommit(t, large)
+		require.Equal(t, operationCount*operationTime, p.measureCommit(t, large))
+		p.startCommit(t, large)
+		p.measureCommit(t, encodeCommit(t, 0, "/small", 1))
+		require.Equal(t, (2*operationCount-1)*operationTime, p.measureCommit(t, large))
+	})
+}
+
 func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newCommitPipeline()
