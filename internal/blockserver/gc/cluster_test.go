@@ -259,7 +259,7 @@ func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
 		}
 		base := cluster.CreateFile("/base", 1)
 		require.Greater(t, countCycles(base), uint64(8))
-		cluster.CloneFile(base, "/clones", 5000)
-		require.InDelta(t, 4, countCycles(base), 1)
+		cluster.CloneFile(base, "/clones", 10_000)
+		require.InDelta(t, 5, countCycles(base), 1, "no cycle begins in 2 of the 3 s")
 	})
 }

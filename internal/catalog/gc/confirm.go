@@ -27,6 +27,10 @@ func (s *Service) handleScanShard(
 	ctx context.Context, request *protocol.ScanShardRequest,
 ) (*protocol.ScanShardResponse, error) {
 	page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ScanShardResponse, error) {
+		if err := s.scans.Acquire(ctx); err != nil {
+			return nil, err
+		}
+		defer s.scans.Release()
 		return scanShard(reader, request)
 	})
 	if err != nil {
@@ -67,9 +71,20 @@ func (s *Service) handleGetSweepPlan(
 	if err != nil {
 		return nil, err
 	}
+	if err := s.planPacer.waitForTurn(ctx, s.options.Scheduler, proto.Size(plan)); err != nil {
+		return nil, err
+	}
 	plan.LastLease = uint64(lastLease)
-	input := &protocol.GCInput{Kind: &protocol.GCInput_SweepPlan{SweepPlan: request}}
-	return plan, s.confirmInput(ctx, input, omitRevision(plan))
+	// Every block server asks for the same plan.
+	workers, content := s.registry.Load(), omitRevision(plan)
+	if !proto.Equal(workers.confirmedPlan.Load(), content) {
+		input := &protocol.GCInput{Kind: &protocol.GCInput_SweepPlan{SweepPlan: request}}
+		if err := s.confirmInput(ctx, input, content); err != nil {
+			return nil, err
+		}
+		workers.confirmedPlan.Store(content)
+	}
+	return plan, nil
 }
 
 func (s *Service) confirmInput(ctx context.Context, input *protocol.GCInput, content proto.Message) error {

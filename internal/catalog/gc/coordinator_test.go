@@ -91,7 +91,7 @@ func TestR8RootsAndMarkedFamiliesAreFixedWhenTheCycleBegins(t *testing.T) {
 		worker.PatchFile(clean, "/dirty-later", 0)
 		worker.PurgeFiles(purgedLater)
 		families, versions := worker.markShards(shard)
-		require.Equal(t, []uint64{getFamily(emptied), getFamily(purgedLater)}, families)
+		require.Equal(t, []uint64{getFamily(emptied)}, families, "a write alone does not mark its family whole")
 		require.Equal(t, []uint64{purgedLater.Version}, versions)
 
 		_, err := catalogclient.Call(t.Context(), worker.Catalog, protocol.ScanShard,
@@ -106,7 +106,9 @@ func TestShardsAndPagesListEveryRootOnce(t *testing.T) {
 			worker.completeCycle()
 			// The second family starts exactly at a page boundary, and the third spans one.
 			for index, cloneCount := range []int{8190, 808, 9000} {
-				worker.CloneFile(worker.CreateFile(fmt.Sprint("/file", index), 0), fmt.Sprint("/clones", index), cloneCount)
+				file := worker.CreateFile(fmt.Sprint("/file", index), 0)
+				worker.CloneFile(file, fmt.Sprint("/clones", index), cloneCount)
+				worker.PurgeFiles(worker.PatchFile(file, "/purged", 0))
 			}
 			families, versions := worker.markShards(worker.beginCycle())
 			require.Len(t, families, 3)
@@ -163,7 +165,9 @@ func TestSinceCycleFollowsTheOldestReplicaWithinTheTable(t *testing.T) {
 	runWorker(t, gctest.Options{}, func(t *testing.T, worker *testWorker) {
 		var dirtyFamilies []uint64
 		for index := range 40 {
-			dirtyFamilies = append(dirtyFamilies, getFamily(worker.CreateFile(fmt.Sprint("/", index), 0)))
+			file := worker.CreateFile(fmt.Sprint("/", index), 0)
+			worker.PurgeFiles(file)
+			dirtyFamilies = append(dirtyFamilies, getFamily(file))
 			plan, _ := worker.completeCycle()
 			require.EqualValues(t, index, plan.SinceCycle)
 		}

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -51,6 +52,12 @@ func beginCycle(tx *state.Tx, control *gcpb.Control, request *gcpb.BeginCycle) e
 		SinceCycle: chooseSinceCycle(tx, control, request.OldestSweptCycle),
 		DryRun:     control.Request.GetDryRun(),
 	}
+	if state.GetLevel(tx) >= feature.Level3 {
+		cycle.LastVersion = namespace.GetLastVersion(tx)
+		if cycle.MayDefer = !request.IsSpaceLow && mayDeferMarks(tx, control, cycle); !cycle.MayDefer {
+			endDeferrals(tx, control)
+		}
+	}
 	putCycle(tx, cycle)
 	frontierTable.Put(tx, state.NewKey(cycle.Id.Number), &gcpb.Encoded{Content: namespace.GetFrontier(tx).Encode()})
 	namespace.SetMarkingRevision(tx, cycle.Revision)
@@ -87,6 +94,10 @@ func planCycle(tx *state.Tx, control *gcpb.Control, request *gcpb.PlanCycle) err
 	cycle := getMarkingCycle(tx, control)
 	if cycle == nil || !proto.Equal(cycle.Id, request.Id) || cycle.ShardCount != 0 {
 		return errcode.Conflict.Errorf("cycle=%d needs no shard plan", request.Id.GetNumber())
+	}
+	for _, family := range request.DeferredFamilies {
+		deferredTable.Put(tx, state.NewKey(family), &protocol.Empty{})
+		control.DeferredFamilyCount++
 	}
 	var start *protocol.VersionKey
 	for _, end := range append(request.Boundaries, nil) {

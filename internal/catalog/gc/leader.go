@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -25,7 +26,7 @@ const (
 	maxRecentFullPasses, recentCycleCount = 2, 4
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
-	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
+	// A family can be marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
 	// periodic cycle therefore waits delayPerRoot for each root of this one.
 	// maxCycleDelay bounds how much later space returns.
 	delayPerRoot  = 200 * time.Microsecond
@@ -95,6 +96,7 @@ func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
 		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
 		OldestSweptCycle: findOldestSweptCycle(selectServedReports(reader, control, reports), control.ReleasedCycle),
+		IsSpaceLow:       state.GetLevel(reader) >= feature.Level3 && s.options.IsSpaceLow(reader),
 	})
 	return err
 }
@@ -124,14 +126,18 @@ func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
 	if cycle == nil || cycle.ShardCount != 0 {
 		return nil
 	}
-	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions)
+	deferred := &deferrals{reader: reader, cycle: cycle}
+	deferred.allowAdditions(min(maxSmallFamilyVersions, s.options.MaxShardVersions))
+	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions, deferred)
 	if err != nil {
 		return err
 	}
 	s.earliestBeginTime.Store(int64(s.options.Scheduler.Now() + min(time.Duration(rootCount)*delayPerRoot, maxCycleDelay)))
 	s.options.Logger.Debug("marking", "cycle", cycle.Id.Number, "since_cycle", cycle.SinceCycle,
 		"shard_count", len(boundaries)+1)
-	_, err = planCycleCommand.Propose(ctx, s.options.Database, &gcpb.PlanCycle{Id: cycle.Id, Boundaries: boundaries})
+	_, err = planCycleCommand.Propose(ctx, s.options.Database, &gcpb.PlanCycle{
+		Id: cycle.Id, Boundaries: boundaries, DeferredFamilies: deferred.added,
+	})
 	return err
 }
 

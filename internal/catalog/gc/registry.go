@@ -18,6 +18,8 @@ import (
 // registry is what one leadership term knows about the reachable workers. It is rebuilt from their polls, and affects
 // progress only: a shard that two workers run, or a replica that is left out of S, frees nothing early.
 type registry struct {
+	// confirmedPlan is the last sweep plan that another replica has confirmed, or nil.
+	confirmedPlan atomic.Pointer[protocol.SweepPlan]
 	// confirmationError is the result of the last confirmation of roots or of a sweep plan.
 	confirmationError atomic.Pointer[error]
 	// isComplete is true once the term has lasted warmUpPollCount poll intervals.

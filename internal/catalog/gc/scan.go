@@ -51,25 +51,49 @@ func isBefore(left, right namespace.VersionKey) bool {
 	return left.Family < right.Family || left.Family == right.Family && left.Version < right.Version
 }
 
-// scanMarkedFamilies yields the families that are dirty in cycles S+1 to N. Those rows are frozen, so every scan of
+// dirtyFamily has the causes of one family's dirty rows.
+type dirtyFamily struct {
+	id       block.FamilyID
+	hasCause [namespace.HasPurgedVersions + 1]bool
+}
+
+// scanDirtyFamilies yields the families that are dirty in cycles S+1 to N. Those rows are frozen, so every scan of
 // one cycle sees the same set.
-func scanMarkedFamilies(reader state.Reader, cycle *gcpb.Cycle, from block.FamilyID) iter.Seq[block.FamilyID] {
-	return func(yield func(block.FamilyID) bool) {
-		var sources []sorted.Source[block.FamilyID]
+func scanDirtyFamilies(reader state.Reader, cycle *gcpb.Cycle, from block.FamilyID) iter.Seq[dirtyFamily] {
+	return func(yield func(dirtyFamily) bool) {
+		var sources []sorted.Source[namespace.DirtyRow]
 		for number := cycle.SinceCycle + 1; number <= cycle.Id.Number; number++ {
 			next, stop := iter.Pull(namespace.ScanDirty(reader, number, from))
 			defer stop()
 			sources = append(sources, next)
 		}
-		sorted.Union(sources, cmp.Compare)(yield)
+		var family dirtyFamily
+		for row := range sorted.Union(sources, compareDirtyRows) {
+			if row.Family != family.id {
+				if family != (dirtyFamily{}) && !yield(family) {
+					return
+				}
+				family = dirtyFamily{id: row.Family}
+			}
+			family.hasCause[row.Cause] = true
+		}
+		if family != (dirtyFamily{}) {
+			yield(family)
+		}
 	}
 }
 
-// scanEntries yields the entries of the cycle's marked families, starting at from. A full pass marks every family with
-// a version and yields no family starts, because its sweep tests every block.
-func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from namespace.VersionKey) iter.Seq[indexEntry] {
+func compareDirtyRows(left, right namespace.DirtyRow) int {
+	return cmp.Or(cmp.Compare(left.Family, right.Family), cmp.Compare(left.Cause, right.Cause))
+}
+
+// scanEntries yields the entries that the cycle marks, starting at from. A full pass marks every family with a version
+// and yields no family starts, because its sweep tests every block.
+func scanEntries(
+	reader state.Reader, cycle *gcpb.Cycle, from namespace.VersionKey, deferred *deferrals,
+) iter.Seq[indexEntry] {
 	if cycle.SinceCycle != 0 {
-		return scanMarkedEntries(reader, cycle, from)
+		return scanDirtyEntries(reader, cycle, from, deferred)
 	}
 	return func(yield func(indexEntry) bool) {
 		for version := range namespace.ScanVersions(reader, from) {
@@ -80,16 +104,30 @@ func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from namespace.VersionK
 	}
 }
 
-func scanMarkedEntries(reader state.Reader, cycle *gcpb.Cycle, from namespace.VersionKey) iter.Seq[indexEntry] {
+// scanDirtyEntries yields a family's start only with all of its versions. Without it, a sweep tests only the blocks of
+// the transactions that closed since S (R10), and every version that has such a block was created since S.
+func scanDirtyEntries(
+	reader state.Reader, cycle *gcpb.Cycle, from namespace.VersionKey, deferred *deferrals,
+) iter.Seq[indexEntry] {
 	return func(yield func(indexEntry) bool) {
-		for family := range scanMarkedFamilies(reader, cycle, from.Family) {
-			start := namespace.VersionKey{Family: family}
+		scanFamily, closeScanner := namespace.NewFamilyScanner(reader)
+		defer closeScanner()
+		firstNewVersion := getCycle(reader, cycle.SinceCycle).GetLastVersion() + 1
+		for family := range scanDirtyFamilies(reader, cycle, from.Family) {
+			start := namespace.VersionKey{Family: family.id}
+			isWhole := family.hasCause[namespace.RequiresWholeMark] ||
+				family.hasCause[namespace.HasPurgedVersions] && !deferred.isDeferred(family.id, firstNewVersion, scanFamily)
+			if !isWhole && !family.hasCause[namespace.HasNewBlocks] {
+				continue
+			} else if !isWhole {
+				start.Version = firstNewVersion
+			}
 			if isBefore(start, from) {
 				start = from
-			} else if !yield(indexEntry{key: start}) {
+			} else if isWhole && !yield(indexEntry{key: start}) {
 				return
 			}
-			for version := range namespace.ScanFamily(reader, start) {
+			for version := range scanFamily(start) {
 				if !yield(newIndexEntry(version, cycle)) {
 					return
 				}
@@ -101,14 +139,14 @@ func scanMarkedEntries(reader state.Reader, cycle *gcpb.Cycle, from namespace.Ve
 // findShardBoundaries splits the cycle's entries into shards. The boundaries only balance the work: the shards tile
 // the whole key space wherever they fall. It also counts the cycle's roots.
 func findShardBoundaries(
-	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int,
+	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int, deferred *deferrals,
 ) (boundaries []*protocol.VersionKey, rootCount int, err error) {
 	var (
 		versionCount, familyCount int
 		referenceCount            uint64
 		estimatedFamily           block.FamilyID
 	)
-	for entry := range scanEntries(reader, cycle, namespace.VersionKey{}) {
+	for entry := range scanEntries(reader, cycle, namespace.VersionKey{}, deferred) {
 		if err := ctx.Err(); err != nil {
 			return nil, 0, err
 		}
@@ -149,8 +187,8 @@ func scanShardRange(
 		return nil, err
 	}
 	page, end := &protocol.ScanShardResponse{Next: pageEnd}, cmp.Or(pageEnd, shard.End)
-	entryCount := 0
-	for entry := range scanEntries(reader, cycle, decodeVersionKey(cmp.Or(request.From, shard.Start))) {
+	entryCount, deferred := 0, &deferrals{reader: reader, cycle: cycle}
+	for entry := range scanEntries(reader, cycle, decodeVersionKey(cmp.Or(request.From, shard.Start)), deferred) {
 		if end != nil && !isBefore(entry.key, decodeVersionKey(end)) {
 			break
 		}

@@ -25,6 +25,8 @@ import (
 const (
 	// defaultMaxShardVersions patched clones fit in one worker's node cache.
 	defaultMaxShardVersions = 25_000
+	// maxScanCount leaves the leader's other cores to commits while every worker asks for its roots.
+	maxScanCount = 2
 	// skippedBatchSize bounds the families in one log entry.
 	skippedBatchSize = 1000
 )
@@ -39,6 +41,8 @@ type Options struct {
 	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash.
 	// It is nil without replication.
 	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
+	// IsSpaceLow reports whether the stores are nearly full.
+	IsSpaceLow func(state.Reader) bool
 	// PollInterval is the period of the workers' polls. 0 derives it from the settings.
 	PollInterval time.Duration
 }
@@ -51,12 +55,17 @@ type Service struct {
 	registry atomic.Pointer[registry]
 	// earliestBeginTime is the scheduler time before which no periodic cycle begins.
 	earliestBeginTime atomic.Int64
+	// scans bounds the pages of roots that are being read, and planPacer the sweep plans that are being sent.
+	scans     *sched.Semaphore
+	planPacer planPacer
 }
 
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
 	options.MaxShardVersions = cmp.Or(options.MaxShardVersions, defaultMaxShardVersions)
-	service := &Service{options: options, wakeup: sched.NewSignal()}
+	service := &Service{
+		options: options, wakeup: sched.NewSignal(), scans: sched.NewSemaphore(options.Scheduler, maxScanCount),
+	}
 	service.registry.Store(newRegistry())
 	return service
 }

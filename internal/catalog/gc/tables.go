@@ -21,6 +21,7 @@ var (
 	shardTable      = state.NewTable[gcpb.Shard](68)             // cycle, index; a finished shard's row is deleted
 	skippedTable    = state.NewTable[protocol.SkippedFamily](69) // cycle, family
 	freedTable      = state.NewTable[gcpb.FreedTotal](70)        // worker address
+	deferredTable   = state.NewTable[protocol.Empty](73)         // family
 
 	singletonKey = state.NewKey(0)
 )

@@ -139,7 +139,7 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		kind.Write.Root.ProtoReflect().SetUnknown(nil)
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
 		// whose own write has already made a cycle mark those blocks (R10).
-		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))
+		putDirtyRow(e.tx, block.FamilyID(kind.Write.Root.Family), HasNewBlocks)
 		return e.writeContent(target, &protocol.FileInfo{
 			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
 		})

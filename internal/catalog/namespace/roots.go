@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -32,17 +33,31 @@ func (v VersionRoot) IsRootAt(revision uint64) bool {
 
 // ScanVersions yields the index in order, from the key from to its end.
 func ScanVersions(reader state.Reader, from VersionKey) iter.Seq[VersionRoot] {
-	return scanVersionRange(reader, from, nil)
+	return decodeVersionRoots(versionRoots.Scan(reader, from.encode(), nil))
 }
 
 // ScanFamily is ScanVersions that ends with the family of from.
 func ScanFamily(reader state.Reader, from VersionKey) iter.Seq[VersionRoot] {
-	return scanVersionRange(reader, from, state.NewKey(uint64(from.Family), math.MaxUint64))
+	return decodeVersionRoots(versionRoots.Scan(reader, from.encode(), from.encodeFamilyEnd()))
 }
 
-func scanVersionRange(reader state.Reader, from VersionKey, end state.Key) iter.Seq[VersionRoot] {
+// NewFamilyScanner returns a ScanFamily that is cheaper for many ascending families, and the function that closes it.
+func NewFamilyScanner(reader state.Reader) (scanFamily func(VersionKey) iter.Seq[VersionRoot], closeScanner func()) {
+	scanner := versionRoots.NewRangeScanner(reader)
+	return func(from VersionKey) iter.Seq[VersionRoot] {
+		return decodeVersionRoots(scanner.Scan(from.encode(), from.encodeFamilyEnd()))
+	}, scanner.Close
+}
+
+func (k VersionKey) encode() state.Key { return state.NewKey(uint64(k.Family), k.Version) }
+
+func (k VersionKey) encodeFamilyEnd() state.Key {
+	return state.NewKey(uint64(k.Family), math.MaxUint64)
+}
+
+func decodeVersionRoots(rows iter.Seq2[state.Key, *catalogpb.VersionRoot]) iter.Seq[VersionRoot] {
 	return func(yield func(VersionRoot) bool) {
-		for key, row := range versionRoots.Scan(reader, state.NewKey(uint64(from.Family), from.Version), end) {
+		for key, row := range rows {
 			row.Root.Family = key.Uint64(0)
 			if !yield(VersionRoot{
 				VersionKey: VersionKey{Family: block.FamilyID(row.Root.Family), Version: key.Uint64(1)},

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -70,7 +69,11 @@ func TestWriteAndPurgeMarkFamilyDirty(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	update := alice.newUpdater()
 	freezeDirty := func() (families []block.FamilyID) {
-		update(func(tx *state.Tx) { families = slices.Collect(ScanDirty(tx, FreezeDirty(tx), 0)) })
+		update(func(tx *state.Tx) {
+			for row := range ScanDirty(tx, FreezeDirty(tx), 0) {
+				families = append(families, row.Family)
+			}
+		})
 		return families
 	}
 	first := block.FamilyID(alice.requireCommit(newCreate("/a", 1)).Root.Family)

@@ -230,6 +230,7 @@ func New(options Options) *Server {
 		Logger:           logger,
 		MaxShardVersions: options.MaxShardVersions,
 		ConfirmInput:     options.ConfirmGCInput,
+		IsSpaceLow:       server.isSpaceLow,
 		PollInterval:     options.PollInterval,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{

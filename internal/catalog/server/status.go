@@ -55,6 +55,14 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	return status
 }
 
+func (s *Server) isSpaceLow(reader state.Reader) bool {
+	var status protocol.ClusterStatus
+	s.Placement.ReportStatus(reader, &status)
+	return slices.ContainsFunc(status.Alerts, func(alert *protocol.Alert) bool {
+		return alert.Name == "cluster_full" || alert.Name == "cluster_nearly_full"
+	})
+}
+
 func (s *Server) listNodes() (nodes []*protocol.NodeStatus) {
 	// After an error, no node is checked until the next call.
 	_ = s.Database.ReadLocal(func(reader state.Reader) error {

@@ -9,6 +9,11 @@ import (
 
 // scan yields the rows in [lower, upper), as slices that are valid until the next iteration. lower may be empty.
 func (v *view) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return v.mergeWrites(scanValues(v.base.snapshot, lower, upper), lower, upper)
+}
+
+// mergeWrites applies the view's writes in [lower, upper) to storedRows, which are those of its base in that range.
+func (v *view) mergeWrites(storedRows iter.Seq2[[]byte, []byte], lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		cursor := bufferCursor{view: v, lower: []byte(max(string(lower), headerKey)), upper: upper}
 		yieldRow := func(key []byte, stored row) bool {
@@ -28,7 +33,7 @@ func (v *view) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 			}
 			return true
 		}
-		for key, value := range scanValues(v.base.snapshot, lower, upper) {
+		for key, value := range storedRows {
 			if !yieldWritesBefore(key) || !yieldRow(key, row{value, true}) {
 				return
 			}
@@ -65,12 +70,22 @@ func (c *bufferCursor) findKey() []byte {
 	return lowest
 }
 
+func newIterator(source pebble.Reader, lower, upper []byte) *pebble.Iterator {
+	iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	checkStorage(err)
+	return iterator
+}
+
 func scanValues(source pebble.Reader, lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		checkStorage(err)
-		// Close reports a read error, which would otherwise look like the end of the range.
+		iterator := newIterator(source, lower, upper)
 		defer func() { checkStorage(iterator.Close()) }()
+		scanIterator(iterator)(yield)
+	}
+}
+
+func scanIterator(iterator *pebble.Iterator) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
 		for valid := iterator.First(); valid; valid = iterator.Next() {
 			value, err := iterator.ValueAndErr()
 			checkStorage(err)
@@ -78,5 +93,7 @@ func scanValues(source pebble.Reader, lower, upper []byte) iter.Seq2[[]byte, []b
 				return
 			}
 		}
+		// A read error would otherwise look like the end of the range.
+		checkStorage(iterator.Error())
 	}
 }

@@ -91,6 +91,12 @@ func (t Table[Row]) DeleteAll(tx *Tx) {
 // Scan yields copies of the rows with lower <= key < upper in ascending order. A nil bound is unbounded. The loop
 // body may write; the scan sees the writes that are ahead of its position.
 func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
+	return t.scanRows(reader, lower, upper, reader.getView().scan)
+}
+
+func (t Table[Row]) scanRows(
+	reader Reader, lower, upper Key, scan func(start, end []byte) iter.Seq2[[]byte, []byte],
+) iter.Seq2[Key, *Row] {
 	return func(yield func(Key, *Row) bool) {
 		start, end := t.encodeKey(lower), []byte{t.prefix + 1}
 		if upper != nil {
@@ -99,7 +105,7 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 		if bytes.Compare(start, end) >= 0 {
 			return
 		}
-		for key, value := range reader.getView().scan(start, end) {
+		for key, value := range scan(start, end) {
 			if !yield(slices.Clone(key[1:]), t.decodeRow(reader, key[1:], value, new(Row))) {
 				return
 			}

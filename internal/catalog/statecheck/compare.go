@@ -30,6 +30,8 @@ const (
 	requestTimeout = 20 * time.Second
 	// A follower applies an entry later than the leader, so a request is repeated for retryTimeout.
 	retryTimeout = 2 * time.Second
+	// confirmationHedgeDelay is what a slow follower can add to the confirmation of a garbage collection input.
+	confirmationHedgeDelay = 500 * time.Millisecond
 )
 
 var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
@@ -152,7 +154,7 @@ func requestHash[Request any](
 	replica *protocol.NodeStatus,
 	request *Request,
 ) *protocol.StateHash {
-	if !replica.Up {
+	if !replica.Up || ctx.Err() != nil {
 		return nil
 	}
 	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, requestTimeout)
@@ -164,6 +166,17 @@ func requestHash[Request any](
 		return err == nil
 	})
 	return hash
+}
+
+// selectFollower returns the name of each current follower in turn, or "" if there is none.
+func (s *Service) selectFollower(replicas []*protocol.NodeStatus) string {
+	followers := slices.DeleteFunc(slices.Clone(replicas), func(replica *protocol.NodeStatus) bool {
+		return !replica.Current || replica.Name == s.options.Name
+	})
+	if len(followers) == 0 {
+		return ""
+	}
+	return followers[s.selectionCount.Add(1)%uint64(len(followers))].Name
 }
 
 // ConfirmGCInput returns nil once two replicas that are not unconfirmed copies, or all replicas, have derived the
@@ -180,7 +193,8 @@ func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, e
 	if len(replicas) <= 1 {
 		return nil
 	}
-	// All are asked at once, so that a slow follower costs nothing.
+	// Each hash costs as much as the leader's scan, so the other followers are asked only if the first does not suffice.
+	firstName, firstDone := s.selectFollower(replicas), make(chan struct{})
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	input.IncludesCopyFlag = true
@@ -189,6 +203,11 @@ func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, e
 	for index, replica := range replicas {
 		group.Go(func() error {
 			hash := &protocol.StateHash{Digest: expected.Digest, IsUnconfirmedCopy: s.options.Database.IsUnconfirmedCopy()}
+			if replica.Name == firstName {
+				defer close(firstDone)
+			} else if replica.Name != s.options.Name && firstName != "" {
+				s.options.Scheduler.Wait(ctx, firstDone, confirmationHedgeDelay)
+			}
 			if replica.Name != s.options.Name {
 				hash = requestHash(ctx, s, protocol.HashGCInput, replica, input)
 			}

@@ -87,8 +87,8 @@ type Statistics struct {
 type Service struct {
 	options Options
 	// results maps replica names to their results in this term. It is replaced and never modified.
-	results   atomic.Pointer[map[string]replicaResult]
-	passCount atomic.Uint64
+	results                   atomic.Pointer[map[string]replicaResult]
+	passCount, selectionCount atomic.Uint64
 	// hashedIndex is that of the last checkpoint that this process hashed.
 	hashedIndex atomic.Uint64
 	diverged    sched.Signal

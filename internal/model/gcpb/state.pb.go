@@ -44,8 +44,11 @@ type Control struct {
 	ReleaseEpoch    uint64 `protobuf:"varint,11,opt,name=release_epoch,json=releaseEpoch,proto3" json:"release_epoch,omitempty"`
 	CompletedCycles uint64 `protobuf:"varint,12,opt,name=completed_cycles,json=completedCycles,proto3" json:"completed_cycles,omitempty"`
 	FreedBytes      uint64 `protobuf:"varint,13,opt,name=freed_bytes,json=freedBytes,proto3" json:"freed_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The newest cycle that deferred nothing, and the families whose marks have been deferred since (feature level 3).
+	CompleteCycle       uint64 `protobuf:"varint,15,opt,name=complete_cycle,json=completeCycle,proto3" json:"complete_cycle,omitempty"`
+	DeferredFamilyCount uint64 `protobuf:"varint,16,opt,name=deferred_family_count,json=deferredFamilyCount,proto3" json:"deferred_family_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -176,6 +179,20 @@ func (x *Control) GetFreedBytes() uint64 {
 	return 0
 }
 
+func (x *Control) GetCompleteCycle() uint64 {
+	if x != nil {
+		return x.CompleteCycle
+	}
+	return 0
+}
+
+func (x *Control) GetDeferredFamilyCount() uint64 {
+	if x != nil {
+		return x.DeferredFamilyCount
+	}
+	return 0
+}
+
 type Cycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *protocol.CycleID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -190,8 +207,12 @@ type Cycle struct {
 	ShardCount         uint32 `protobuf:"varint,6,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	FinishedShardCount uint32 `protobuf:"varint,7,opt,name=finished_shard_count,json=finishedShardCount,proto3" json:"finished_shard_count,omitempty"`
 	SkippedFamilyCount uint64 `protobuf:"varint,8,opt,name=skipped_family_count,json=skippedFamilyCount,proto3" json:"skipped_family_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The versions above it were created after the cycle's revision. It is 0 below feature level 3.
+	LastVersion uint64 `protobuf:"varint,9,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// The plan may defer the marks of large families.
+	MayDefer      bool `protobuf:"varint,10,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Cycle) Reset() {
@@ -278,6 +299,20 @@ func (x *Cycle) GetSkippedFamilyCount() uint64 {
 		return x.SkippedFamilyCount
 	}
 	return 0
+}
+
+func (x *Cycle) GetLastVersion() uint64 {
+	if x != nil {
+		return x.LastVersion
+	}
+	return 0
+}
+
+func (x *Cycle) GetMayDefer() bool {
+	if x != nil {
+		return x.MayDefer
+	}
+	return false
 }
 
 // Encoded holds a frontier.Set or a frontier.SweepState.
@@ -443,8 +478,10 @@ type BeginCycle struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Id               *protocol.CycleID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	OldestSweptCycle uint64                 `protobuf:"varint,2,opt,name=oldest_swept_cycle,json=oldestSweptCycle,proto3" json:"oldest_swept_cycle,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The cycle must defer nothing (feature level 3).
+	IsSpaceLow    bool `protobuf:"varint,3,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeginCycle) Reset() {
@@ -491,13 +528,22 @@ func (x *BeginCycle) GetOldestSweptCycle() uint64 {
 	return 0
 }
 
+func (x *BeginCycle) GetIsSpaceLow() bool {
+	if x != nil {
+		return x.IsSpaceLow
+	}
+	return false
+}
+
 type PlanCycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *protocol.CycleID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The start of every shard but the first, ascending.
-	Boundaries    []*protocol.VersionKey `protobuf:"bytes,2,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Boundaries []*protocol.VersionKey `protobuf:"bytes,2,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// The large families whose purges wait for a later cycle. It requires Cycle.may_defer.
+	DeferredFamilies []uint64 `protobuf:"varint,3,rep,packed,name=deferred_families,json=deferredFamilies,proto3" json:"deferred_families,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PlanCycle) Reset() {
@@ -540,6 +586,13 @@ func (x *PlanCycle) GetId() *protocol.CycleID {
 func (x *PlanCycle) GetBoundaries() []*protocol.VersionKey {
 	if x != nil {
 		return x.Boundaries
+	}
+	return nil
+}
+
+func (x *PlanCycle) GetDeferredFamilies() []uint64 {
+	if x != nil {
+		return x.DeferredFamilies
 	}
 	return nil
 }
@@ -653,7 +706,7 @@ var File_internal_model_gcpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/model/gcpb/state.proto\x12\vcowstore.gc\x1a internal/model/protocol/gc.proto\"\x85\x04\n" +
+	"\x1finternal/model/gcpb/state.proto\x12\vcowstore.gc\x1a internal/model/protocol/gc.proto\"\xe0\x04\n" +
 	"\aControl\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x1b\n" +
 	"\tmark_rate\x18\x02 \x01(\x04R\bmarkRate\x120\n" +
@@ -672,7 +725,9 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\rrelease_epoch\x18\v \x01(\x04R\freleaseEpoch\x12)\n" +
 	"\x10completed_cycles\x18\f \x01(\x04R\x0fcompletedCycles\x12\x1f\n" +
 	"\vfreed_bytes\x18\r \x01(\x04R\n" +
-	"freedBytes\"\x9b\x02\n" +
+	"freedBytes\x12%\n" +
+	"\x0ecomplete_cycle\x18\x0f \x01(\x04R\rcompleteCycle\x122\n" +
+	"\x15deferred_family_count\x18\x10 \x01(\x04R\x13deferredFamilyCount\"\xdb\x02\n" +
 	"\x05Cycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -683,7 +738,10 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\vshard_count\x18\x06 \x01(\rR\n" +
 	"shardCount\x120\n" +
 	"\x14finished_shard_count\x18\a \x01(\rR\x12finishedShardCount\x120\n" +
-	"\x14skipped_family_count\x18\b \x01(\x04R\x12skippedFamilyCount\"#\n" +
+	"\x14skipped_family_count\x18\b \x01(\x04R\x12skippedFamilyCount\x12!\n" +
+	"\flast_version\x18\t \x01(\x04R\vlastVersion\x12\x1b\n" +
+	"\tmay_defer\x18\n" +
+	" \x01(\bR\bmayDefer\"#\n" +
 	"\aEncoded\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\"[\n" +
 	"\x05Shard\x12*\n" +
@@ -694,16 +752,19 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vfreed_bytes\x18\x03 \x01(\x04R\n" +
-	"freedBytes\"]\n" +
+	"freedBytes\"\x7f\n" +
 	"\n" +
 	"BeginCycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x12,\n" +
-	"\x12oldest_swept_cycle\x18\x02 \x01(\x04R\x10oldestSweptCycle\"d\n" +
+	"\x12oldest_swept_cycle\x18\x02 \x01(\x04R\x10oldestSweptCycle\x12 \n" +
+	"\fis_space_low\x18\x03 \x01(\bR\n" +
+	"isSpaceLow\"\x91\x01\n" +
 	"\tPlanCycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x124\n" +
 	"\n" +
 	"boundaries\x18\x02 \x03(\v2\x14.cowstore.VersionKeyR\n" +
-	"boundaries\"\x85\x01\n" +
+	"boundaries\x12+\n" +
+	"\x11deferred_families\x18\x03 \x03(\x04R\x10deferredFamilies\"\x85\x01\n" +
 	"\vRecordShard\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.cowstore.ShardIDR\x05shard\x121\n" +
 	"\askipped\x18\x02 \x03(\v2\x17.cowstore.SkippedFamilyR\askipped\x12\x1a\n" +

@@ -169,11 +169,23 @@ func (s Settings) CheckReclamationDelay() error {
 	return s.checkDelay(s.GetCycleSpacing(), fmt.Sprintf("max(cycle_interval, grace_period / %d)", cyclesPerGracePeriod))
 }
 
-func (s Settings) checkDelay(spacing time.Duration, spacingName string) error {
-	var delay time.Duration
+// CountSpareCycles returns how many more GC cycles deleted space may wait, and still return within 24 hours of its
+// deletion.
+func (s Settings) CountSpareCycles() uint64 {
+	spacing := time.Duration(s.CountEpochs(s.GetCycleSpacing())+1) * s.EpochInterval
+	return uint64(max(reclamationDeadline-sweepAllowance-s.Retention-s.computeDelay(s.GetCycleSpacing()), 0) / spacing)
+}
+
+// computeDelay returns the time from the end of a version's retention to the release of a cycle that frees it.
+func (s Settings) computeDelay(spacing time.Duration) (delay time.Duration) {
 	for _, step := range []time.Duration{0, s.LeaseTTL, s.LeaseTTL, spacing, s.GracePeriod} {
 		delay += time.Duration(s.CountEpochs(step)+1) * s.EpochInterval
 	}
+	return delay
+}
+
+func (s Settings) checkDelay(spacing time.Duration, spacingName string) error {
+	delay := s.computeDelay(spacing)
 	if limit := reclamationDeadline - sweepAllowance; delay > limit {
 		return errcode.InvalidArgument.Errorf("2 x lease_ttl + %s + grace_period is %s in whole epochs, and deleted "+
 			"space must return within 24 hours: lower them to a total of %s",

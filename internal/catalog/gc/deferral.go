@@ -1,0 +1,78 @@
+package gc
+
+import (
+	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
+)
+
+// A purge frees blocks only once its family is marked whole. For a large family, that waits for the next complete
+// cycle, which defers nothing. A deferral only keeps garbage, so the leader alone decides it
+// (journal/deferred-marks.md).
+const (
+	// maxSmallFamilyVersions bounds the versions from before S that a purge makes the next cycle mark.
+	maxSmallFamilyVersions = 1000
+	// maxDeferringCycles cycles lie between two complete ones.
+	maxDeferringCycles = 5
+	// maxDeferredFamilies bounds the rows that one BeginCycle or PlanCycle writes.
+	maxDeferredFamilies = 20_000
+)
+
+// mayDeferMarks is false for a cycle that was requested, and if a later cycle would free the space too late.
+func mayDeferMarks(reader state.Reader, control *gcpb.Control, cycle *gcpb.Cycle) bool {
+	spareCount := min(namespace.GetSettings(reader).CountSpareCycles(), maxDeferringCycles)
+	return control.Request == nil && cycle.SinceCycle != 0 && cycle.Id.Number <= control.CompleteCycle+spareCount
+}
+
+// endDeferrals makes the next cycle a complete one. As its dirty rows, the deferred families are also marked by each
+// later cycle that follows an earlier S.
+func endDeferrals(tx *state.Tx, control *gcpb.Control) {
+	for key := range deferredTable.Scan(tx, nil, nil) {
+		namespace.MarkDirty(tx, block.FamilyID(key.Uint64(0)))
+		deferredTable.Delete(tx, key)
+	}
+	control.CompleteCycle, control.DeferredFamilyCount = namespace.GetNextCycle(tx), 0
+}
+
+// deferrals are those of a marking cycle. They do not change once it is planned.
+type deferrals struct {
+	reader state.Reader
+	cycle  *gcpb.Cycle
+	// While the cycle is being planned, up to maxAddedCount families with more than maxSmallVersions are added.
+	maxAddedCount, maxSmallVersions int
+	added                           []uint64
+}
+
+func (d *deferrals) allowAdditions(maxSmallVersions int) {
+	d.maxAddedCount = maxDeferredFamilies - int(getControl(d.reader).DeferredFamilyCount)
+	d.maxSmallVersions = maxSmallVersions
+}
+
+// isDeferred is called once for each family that has purged versions.
+func (d *deferrals) isDeferred(
+	family block.FamilyID, firstNewVersion uint64, scanFamily func(namespace.VersionKey) iter.Seq[namespace.VersionRoot],
+) bool {
+	if !d.cycle.MayDefer {
+		return false
+	}
+	if deferredTable.Has(d.reader, state.NewKey(uint64(family))) {
+		return true
+	}
+	if len(d.added) >= d.maxAddedCount {
+		return false
+	}
+	oldCount := 0
+	for version := range scanFamily(namespace.VersionKey{Family: family}) {
+		if version.Version >= firstNewVersion {
+			break
+		}
+		if oldCount++; oldCount > d.maxSmallVersions {
+			d.added = append(d.added, uint64(family))
+			return true
+		}
+	}
+	return false
+}
