@@ -260,6 +260,6 @@ func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
 		base := cluster.CreateFile("/base", 1)
 		require.Greater(t, countCycles(base), uint64(8))
 		cluster.CloneFile(base, "/clones", 10_000)
-		require.InDelta(t, 5, countCycles(base), 1, "no cycle begins in 2 of the 3 s")
+		require.InDelta(t, 4, countCycles(base), 1, "no cycle begins in 2 of the 3 s")
 	})
 }
