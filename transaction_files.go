@@ -252,6 +252,11 @@ func (t *Transaction) addFile(options operationOptions, base *session.Pin, root 
 		return nil, err
 	}
 	writer.LimitGarbage(transactionPool{t})
+	// The first patch of a clone or a copy uses the headroom: the bytes that it hides belong to the source too. A file's
+	// first version has the ID after its inode's.
+	if base != nil && base.File.Path == options.path && base.File.Version > base.File.Inode+1 {
+		writer.KeepHeadroom()
+	}
 	file := &File{transaction: t, options: options, base: base, writer: writer}
 	if err := t.addOperation(operation{file: file}); err != nil {
 		writer.Close()

@@ -130,8 +130,9 @@ func (d *draft) planLeaf(ctx context.Context, state *draftState, first uint64, e
 	return plan, nil
 }
 
-// findExcess reports whether the leaf has too many slices, or too much overhead: its dead bytes and its own length.
-func (p *leafPlan) findExcess() (hasExcessSlices, hasExcessOverhead bool) {
+// findExcess reports whether the leaf has too many slices, or too much overhead: its dead bytes and its own length. The
+// limit of the latter is lowered by headroom, but not below one block.
+func (p *leafPlan) findExcess(headroom int) (hasExcessSlices, hasExcessOverhead bool) {
 	geometry := p.draft.geometry
 	sliceCount, visibleBytes, overhead := 0, p.pointerBytes, ancestorOverhead+p.slotCount*block.PointerSize
 	for _, edit := range p.edits {
@@ -146,40 +147,52 @@ func (p *leafPlan) findExcess() (hasExcessSlices, hasExcessOverhead bool) {
 		visibleBytes, overhead = visibleBytes+usage.visibleBytes, overhead+usage.countDeadBytes()
 	}
 	limit := min(visibleBytes/overheadDivisor+geometry.BlockSize, geometry.Fanout*geometry.BlockSize/overheadDivisor)
+	limit = max(limit-headroom, min(limit, geometry.BlockSize))
 	return sliceCount > p.draft.getMaxLeafSlices(), overhead+sliceCount*tree.SliceSize > limit
 }
 
 // compact marks pieces for copying until the leaf is within its bounds, and returns the edits that it adds.
 func (p *leafPlan) compact() []*slotEdit {
+	for p.draft.keepsHeadroom {
+		if _, lacksHeadroom := p.findExcess(p.draft.geometry.BlockSize); !lacksHeadroom || !p.flattenWrittenSlot() {
+			break
+		}
+	}
 	for {
-		hasExcessSlices, hasExcessOverhead := p.findExcess()
+		hasExcessSlices, hasExcessOverhead := p.findExcess(0)
 		if !hasExcessSlices && !hasExcessOverhead {
 			return slices.DeleteFunc(p.edits, func(e *slotEdit) bool { return e.compacted == nil || e.countPendingBytes() == 0 })
 		}
-		if hasExcessSlices || !p.dropDeadBytes() {
+		if hasExcessSlices || !p.flattenWrittenSlot() && !p.copySparsestBlock() {
 			sliced := slices.DeleteFunc(slices.Clone(p.edits), func(e *slotEdit) bool { return !e.isSliced() })
 			slices.MaxFunc(sliced, func(a, b *slotEdit) int { return cmp.Compare(a.countSlices(), b.countSlices()) }).flatten()
 		}
 	}
 }
 
-// dropDeadBytes makes the leaf independent of one block with dead bytes, if it has any. It prefers to rewrite a written
-// slot, because a change to any other can make a concurrent merge stale.
-func (p *leafPlan) dropDeadBytes() bool {
-	var written, sparsest blockUsage
+// flattenWrittenSlot rewrites the written slot with the most dead bytes, if any has a significant number. It is
+// preferred to copySparsestBlock, because a change to any other slot can make a concurrent merge stale.
+func (p *leafPlan) flattenWrittenSlot() bool {
+	var written blockUsage
 	for _, usage := range listUsages(p.edits...) {
-		deadBytes := usage.countDeadBytes()
-		if deadBytes > max(written.countDeadBytes(), p.draft.geometry.BlockSize/overheadDivisor) &&
+		if usage.countDeadBytes() > max(written.countDeadBytes(), p.draft.geometry.BlockSize/overheadDivisor) &&
 			p.isWritten(usage.onlyUser) {
 			written = usage
-		}
-		if deadBytes*max(sparsest.length, 1) > sparsest.countDeadBytes()*usage.length {
-			sparsest = usage
 		}
 	}
 	if written.onlyUser != nil {
 		written.onlyUser.flatten()
-		return true
+	}
+	return written.onlyUser != nil
+}
+
+// copySparsestBlock makes the leaf independent of one block with dead bytes, if it has any.
+func (p *leafPlan) copySparsestBlock() bool {
+	var sparsest blockUsage
+	for _, usage := range listUsages(p.edits...) {
+		if usage.countDeadBytes()*max(sparsest.length, 1) > sparsest.countDeadBytes()*usage.length {
+			sparsest = usage
+		}
 	}
 	for _, edit := range p.edits {
 		edit.copyBlock(sparsest.id)
@@ -242,7 +255,7 @@ func (d *draft) isWithinBounds(ctx context.Context, keepCount uint64, changes ma
 	}
 	for _, first := range leafStarts {
 		plan, err := d.planLeaf(ctx, &state, first, nil)
-		if hasExcessSlices, hasExcessOverhead := plan.findExcess(); hasExcessSlices || hasExcessOverhead || err != nil {
+		if hasExcessSlices, hasExcessOverhead := plan.findExcess(0); hasExcessSlices || hasExcessOverhead || err != nil {
 			return false, err
 		}
 	}

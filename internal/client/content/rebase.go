@@ -77,6 +77,7 @@ func (w *Writer) buildRebased(
 	if err != nil {
 		return nil, err
 	}
+	target.buffer.draft.keepsHeadroom = w.buffer.draft.keepsHeadroom
 	if err := applyPatch(ctx, target); err != nil {
 		target.Close()
 		return nil, err

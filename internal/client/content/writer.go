@@ -66,6 +66,10 @@ func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer
 	return writer, nil
 }
 
+// KeepHeadroom makes w compact the leaves that it writes one block before their bound on hidden bytes. The clones of
+// its version can then be patched without each repeating a compaction. It must precede the first write.
+func (w *Writer) KeepHeadroom() { w.buffer.draft.keepsHeadroom = true }
+
 // Size returns the current file size.
 func (w *Writer) Size() int64 { return w.size.Load() }
 
