@@ -118,7 +118,7 @@ func New(options Options) *Client {
 		retries:   options.Catalog.GetRetryBudget(),
 	}
 	// A walk would download the nodes that the disk cache has.
-	client.usesProxies, client.walksTrees = options.UsesProxies, options.NodeCacheSize >= 0 && options.DiskCache == nil
+	client.usesProxies, client.walksTrees = options.UsesProxies, options.NodeCacheSize >= 0
 	client.diskCache = options.DiskCache
 	client.SetDirectTransferSize(settings.Default().DirectTransferSize)
 	client.chooser.drainTime.Store(int64(options.Scheduler.Now()))

@@ -6,7 +6,24 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
+
+// findLocalNode returns a tree node from the memory or from the disk cache, without a request.
+func (c *Client) findLocalNode(key blockKey) (tree.Node, bool) {
+	if node, isCached := c.nodes.findNode(key); isCached || c.diskCache == nil {
+		return node, isCached
+	}
+	encoded := make([]byte, key.pointer.Length)
+	if missing := c.diskCache.Read(block.SelectBlock(key.family, key.pointer), encoded); len(missing) > 0 {
+		return tree.Node{}, false
+	}
+	node, err := tree.DecodeNode(encoded)
+	if err == nil {
+		c.nodes.addNode(c.nodes.read, key, node)
+	}
+	return node, err == nil
+}
 
 // startThroughDisk is start that requests only the bytes which the disk cache lacks, and adds those to it. The write
 // precedes finish, so a slow disk slows the reader instead of filling the memory.

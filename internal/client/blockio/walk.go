@@ -53,7 +53,8 @@ func (c *Client) PrefetchRange(ctx context.Context, root tree.Root, offset, leng
 		}
 		start, rest = 0, rest-int64(span.Length)
 	}
-	err := walk.run(ctx, c.isSmall(int(length)))
+	// The disk cache may have the data from another version, which only the leaves tell.
+	err := walk.run(ctx, c.isSmall(int(length)) && c.diskCache == nil)
 	return walk.fetch, err
 }
 
@@ -88,7 +89,7 @@ func (w *treeWalk) addPath(index uint64, span block.Span) {
 // followCachedNodes returns the rest of path, and its slot if that has been reached.
 func (w *treeWalk) followCachedNodes(path tree.Path) (_ tree.Path, slot tree.Slot) {
 	for !path.HasEnded() {
-		node, isCached := w.client.nodes.findNode(blockKey{w.root.Family, path.Pointer})
+		node, isCached := w.client.findLocalNode(blockKey{w.root.Family, path.Pointer})
 		if !isCached {
 			break
 		}
@@ -173,6 +174,9 @@ func (w *treeWalk) acceptNodes(pointers [][]byte, content []byte) ([]byte, error
 		}
 		w.client.getCount.Add(1)
 		w.client.nodes.addNode(w.client.nodes.read, blockKey{w.root.Family, pointer}, node)
+		if w.client.diskCache != nil {
+			w.client.diskCache.Write(block.SelectBlock(w.root.Family, pointer), content[:pointer.Length])
+		}
 		content = content[pointer.Length:]
 	}
 	return content, nil

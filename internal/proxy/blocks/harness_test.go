@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/diskcache"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -117,11 +118,15 @@ type client struct {
 	files  *content.Client
 }
 
-func (h *harness) newClient() *client {
+func (h *harness) newClient() *client { return h.newClientWithDisk(nil) }
+
+func (h *harness) newClientWithDisk(disk *diskcache.Cache) *client {
 	caller := h.NewCaller(rpc.Peer{Name: userName})
 	catalog := h.NewCatalogClient(caller, time.Minute)
 	catalog.UseProxies([]*protocol.Proxy{{Name: proxyAddress, Address: proxyAddress, Up: true}})
-	blocks := blockio.New(blockio.Options{Scheduler: h.Scheduler, Caller: caller, Catalog: catalog, UsesProxies: true})
+	blocks := blockio.New(blockio.Options{
+		Scheduler: h.Scheduler, Caller: caller, Catalog: catalog, UsesProxies: true, DiskCache: disk,
+	})
 	blocks.SetWritable(h.GetWritablePartitions())
 	h.t.Cleanup(blocks.Close)
 	return &client{h, caller, blocks, content.NewClient(h.Scheduler, blocks)}
