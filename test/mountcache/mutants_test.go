@@ -38,7 +38,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 	},
 	{
 		"creation-ignores-mark", copiesFile, "if change.Before.GetType() ==",
-		"if change.Before == nil { continue }; if change.Before.GetType() ==",
+		"if change.Before == nil || change.After.GetType() == directoryType { continue }; if change.Before.GetType() ==",
 	},
 	{"grant-ignores-mark", copiesFile, "[]uint64{c.userKey, ", "[]uint64{"},
 	{"hidden-entry-is-absent", cacheFile, " || parent.hidesEntries", ""},
@@ -77,9 +77,9 @@ var mutants = []struct{ name, file, original, replacement string }{
 	},
 	{"no-clock-margin", grantorFile, "arrivalTime+protocol.Honored", "arrivalTime+protocol."},
 	{
-		"renewal-extends-deadline", grantorFile, "s.leaseEnd = max(",
-		"for _, pending := range s.unconfirmed { pending.deadline = arrivalTime + protocol.HonoredCacheLeaseDuration }\n" +
-			"s.leaseEnd = max(",
+		"renewal-extends-deadline", grantorFile, "return ctx.Err()",
+		"for s, pending := range added { now = g.options.Scheduler.Now()\n" +
+			"g.options.Scheduler.Wait(ctx, pending.confirmed, max(0, s.leaseEnd-now)) }; return ctx.Err()",
 	},
 	{"lapsed-lease-awaited", grantorFile, "deadline: s.leaseEnd,", "deadline: now + protocol.HonoredCacheLeaseDuration,"},
 	{"slow-mount-keeps-leases", grantorFile, " && !g.isSlow(s)", ""},

@@ -313,6 +313,20 @@ func TestCommitOvertakesALoad(t *testing.T) {
 	}
 }
 
+func TestCommitOvertakesAMark(t *testing.T) {
+	runScenario(t, func(c *cluster, m *mount) {
+		c.delayNextMessage(100*time.Millisecond, isMarkUpdate)
+		m.startReading(readInterval)
+		c.main.Sleep(50 * time.Millisecond)
+		c.changeScene()
+	})
+}
+
+func isMarkUpdate(sent message) bool {
+	command, isCommand := sent.body.([]byte)
+	return isCommand && command[0] == updateMarksID
+}
+
 func TestSubscriptionDuringARevocationIsRefused(t *testing.T) {
 	runWarmScenario(t, func(c *cluster, m *mount) {
 		c.isolateCaller(m.Name)
@@ -373,10 +387,7 @@ func TestSuccessorAwaitsEarlierLeases(t *testing.T) {
 // The removal of a mark enters the log after its replica has lost and regained the leadership.
 func TestRemovalFromAnEarlierTermIsVoid(t *testing.T) {
 	runWarmScenario(t, func(c *cluster, m *mount) {
-		c.delayNextMessage(12*time.Second, func(sent message) bool {
-			command, isCommand := sent.body.([]byte)
-			return isCommand && command[0] == updateMarksID
-		})
+		c.delayNextMessage(12*time.Second, isMarkUpdate)
 		_, err := c.tryCommit(newSymlink("/show/shot/scene"))
 		c.check(err != nil, "the commit did not wait for the removal")
 		c.electLeader(c.replicas[1])
