@@ -1,7 +1,9 @@
 package gc
 
 import (
+	"cmp"
 	"fmt"
+	"net"
 	"slices"
 	"time"
 
@@ -70,15 +72,42 @@ func (r *registry) startAttempts(shards []*protocol.ShardID, now, speculationDel
 			workers = slices.DeleteFunc(workers, isOmitted)
 		}
 	}
+	for _, worker := range listIdleWorkers(workers) {
+		if len(shards) == 0 {
+			return
+		}
+		index := max(0, slices.IndexFunc(shards, func(shard *protocol.ShardID) bool {
+			return !slices.Contains(r.rejectedWorkers[shard.Index], worker.report.Address)
+		}))
+		worker.shard, worker.startTime = shards[index], now
+		shards = slices.Delete(shards, index, index+1)
+	}
+}
+
+// listIdleWorkers orders the workers without a shard so that a host gets a second shard only after all have one. A
+// mark uses a core and much of a network link, and would otherwise stall the requests to all of that host's servers.
+func listIdleWorkers(workers []*workerState) (idle []*workerState) {
+	hostShardCounts, precedingCounts := map[string]int{}, map[*workerState]int{}
 	for _, worker := range workers {
-		if worker.shard == nil && len(shards) > 0 {
-			index := max(0, slices.IndexFunc(shards, func(shard *protocol.ShardID) bool {
-				return !slices.Contains(r.rejectedWorkers[shard.Index], worker.report.Address)
-			}))
-			worker.shard, worker.startTime = shards[index], now
-			shards = slices.Delete(shards, index, index+1)
+		if worker.shard != nil {
+			hostShardCounts[worker.getHost()]++
+		} else {
+			idle = append(idle, worker)
 		}
 	}
+	for _, worker := range idle {
+		precedingCounts[worker] = hostShardCounts[worker.getHost()]
+		hostShardCounts[worker.getHost()]++
+	}
+	slices.SortStableFunc(idle, func(left, right *workerState) int {
+		return cmp.Compare(precedingCounts[left], precedingCounts[right])
+	})
+	return idle
+}
+
+func (w *workerState) getHost() string {
+	host, _, _ := net.SplitHostPort(w.report.Address) // The addresses without a port count as one host.
+	return host
 }
 
 // reviewOutcome returns report's outcome, or a failure instead if another worker is likely to reach more servers.

@@ -1,6 +1,9 @@
 package gc
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,4 +27,28 @@ func TestWorkerThatMissedAServerGetsNoShardOfTheNextCycle(t *testing.T) {
 	r.assignShards(shards, 0, time.Minute)
 	require.Nil(t, r.workers["a"].shard)
 	require.NotNil(t, r.workers["d"].shard)
+}
+
+func TestShardsAreSpreadOverHosts(t *testing.T) {
+	const hostCount, serversPerHost = 4, 3
+	r := newRegistry()
+	for index := range hostCount * serversPerHost {
+		address := fmt.Sprintf("host-%d:%d", index/serversPerHost, 7400+index)
+		r.recordPoll(&protocol.PollGCRequest{Address: address}, &gcpb.Control{}, 0)
+	}
+	var shards []*protocol.ShardID
+	for _, addedCount := range []int{2, 2, 3, 1} {
+		for range addedCount {
+			shards = append(shards, &protocol.ShardID{Cycle: &protocol.CycleID{Number: 2}, Index: uint32(len(shards))})
+		}
+		r.assignShards(shards, 0, time.Minute)
+		shardCounts := map[string]int{}
+		for _, worker := range r.workers {
+			if worker.shard != nil {
+				shardCounts[worker.getHost()]++
+			}
+		}
+		require.Len(t, shardCounts, min(hostCount, len(shards)))
+		require.Equal(t, (len(shards)+hostCount-1)/hostCount, slices.Max(slices.Collect(maps.Values(shardCounts))))
+	}
 }

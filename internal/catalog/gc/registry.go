@@ -54,8 +54,8 @@ type workerState struct {
 	failedCycle uint64
 	// reinstatementCycle is the first cycle in which the worker is preferred again, after it missed a running server.
 	reinstatementCycle uint64
-	// Idle workers get shards in the order of (rank, address). The order is stable, so that a worker's node cache
-	// serves the next cycle. A worker that had trouble moves to the end.
+	// Idle workers of equally busy hosts get shards in the order of (rank, address). The order is stable, so that a
+	// worker's node cache serves the next cycle. A worker that had trouble moves to the end.
 	rank uint64
 }
 
