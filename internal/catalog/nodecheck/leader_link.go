@@ -3,6 +3,7 @@ package nodecheck
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -20,11 +21,17 @@ const (
 	maxRedirectsPerRequest, extraRedirectsPerEssentialRequest = 2, 8
 	// clientFaultTimeout bounds the effect of that evidence, because no client may call a follower to refute it.
 	clientFaultTimeout = 10 * time.Minute
+	// A leader that sheds minOverloadRefusalCount requests in a round ignores all evidence for overloadTimeout. Its load
+	// also makes checks time out and clients turn to followers, and would follow the leadership.
+	minOverloadRefusalCount = 10
+	overloadTimeout         = 10 * time.Second
 )
 
 // ClientCounters count the requests of users to one node.
 type ClientCounters struct {
 	requestCount, essentialCount, redirectCount atomic.Uint64
+	// shedCount counts the requests that were refused as overloaded since the leader's last round.
+	shedCount atomic.Uint64
 	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
 	faultDeadline atomic.Int64
 	// pendingCount is the number of requests that are being received, executed or answered.
@@ -66,6 +73,8 @@ func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) r
 		if errors.Is(err, errcode.NotLeader) {
 			c.redirectCount.Add(1)
 			c.hosts.recordRedirect(host)
+		} else if errors.Is(err, errcode.Overloaded) {
+			c.shedCount.Add(1)
 		}
 		return response, err
 	}
@@ -76,6 +85,18 @@ type linkEvidence struct {
 	serverRoundCount, clientRoundCount int
 	// isUnreachable is this round's result of isUnreachableByReplicas.
 	isUnreachable bool
+	// isOverloaded lasts until overloadEndTime.
+	isOverloaded    bool
+	overloadEndTime time.Duration
+}
+
+func (e *linkEvidence) updateOverload(shedCount uint64, now time.Duration) {
+	if shedCount >= minOverloadRefusalCount {
+		e.isOverloaded, e.overloadEndTime = true, now+overloadTimeout
+	}
+	if e.isOverloaded = e.isOverloaded && now < e.overloadEndTime; e.isOverloaded {
+		e.serverRoundCount, e.clientRoundCount = 0, 0
+	}
 }
 
 // isUnreachableByReplicas reports whether this leader keeps failing its own check, and every follower that passes its
@@ -111,20 +132,28 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 			}
 		}
 	}
-	if surveyed := s.surveyVerdict.Swap(nil); surveyed != nil {
-		addresses = append(addresses, *surveyed...)
+	var surveyed []string
+	if verdict := s.surveyVerdict.Swap(nil); verdict != nil {
+		surveyed = *verdict
 	}
 	evidence.addRound(own, followers)
-	if evidence.clientRoundCount >= minSuspectRoundCount || s.Clients.hosts.areMostCutOff(followers) {
+	evidence.updateOverload(s.Clients.shedCount.Swap(0), s.options.Scheduler.Now())
+	switch {
+	case evidence.isOverloaded:
+	case evidence.clientRoundCount >= minSuspectRoundCount || s.Clients.hosts.areMostCutOff(followers):
 		evidence.clientRoundCount = 0
 		s.Clients.faultDeadline.Store(int64(s.options.Scheduler.Now() + clientFaultTimeout))
-		return append(addresses, ownAddress)
-	}
-	if evidence.serverRoundCount >= minSuspectRoundCount {
-		return append(addresses, ownAddress)
-	}
-	if evidence.isUnreachable {
-		addresses = append(addresses, ownAddress)
+		s.logUnfitness("clients reach only its followers")
+		return slices.Concat(addresses, surveyed, []string{ownAddress})
+	case evidence.serverRoundCount >= minSuspectRoundCount:
+		s.logUnfitness("its checks of other nodes fail")
+		return slices.Concat(addresses, surveyed, []string{ownAddress})
+	case evidence.isUnreachable:
+		s.logUnfitness("no replica can call it")
+		addresses = slices.Concat(addresses, surveyed, []string{ownAddress})
+	case len(surveyed) > 0:
+		s.logUnfitness("a follower reaches more block servers")
+		addresses = append(addresses, surveyed...)
 	}
 	// The leader's link works, so a lost check is the follower's fault.
 	for _, node := range nodes {
@@ -134,6 +163,10 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 		}
 	}
 	return addresses
+}
+
+func (s *Service) logUnfitness(reason string) {
+	s.options.Logger.Warn("this catalog replica should not lead", "reason", reason)
 }
 
 func (s *Service) findOwnAddress(nodes []*protocol.NodeStatus) string {

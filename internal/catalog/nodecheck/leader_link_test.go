@@ -43,5 +43,13 @@ func TestLeaderResignsOnlyIfAFollowerHasABetterLink(t *testing.T) {
 		var evidence linkEvidence
 		require.NotContains(t, service.listUnfitReplicas(nodes, &evidence), "leader", name)
 		require.Equal(t, test.expected, strings.Join(slices.Compact(service.listUnfitReplicas(nodes, &evidence)), ","), name)
+
+		service.Clients.shedCount.Store(minOverloadRefusalCount)
+		for range 2 * minSuspectRoundCount {
+			require.NotContains(t, service.listUnfitReplicas(nodes, &evidence), "leader", "overloaded: "+name)
+		}
+		evidence.overloadEndTime = sched.System.Now()
+		service.listUnfitReplicas(nodes, &evidence)
+		require.Equal(t, test.expected, strings.Join(slices.Compact(service.listUnfitReplicas(nodes, &evidence)), ","), name)
 	}
 }

@@ -5,6 +5,7 @@ package nodecheck
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"sync"
@@ -41,6 +42,8 @@ var padding = make([]byte, 10_000)
 type Options struct {
 	Scheduler sched.Scheduler
 	Caller    rpc.Caller
+	// Logger may be nil.
+	Logger *slog.Logger
 	// Name is that of this catalog replica.
 	Name      string
 	ListNodes func() []*protocol.NodeStatus
@@ -87,6 +90,9 @@ func (r result) isSilent() bool { return r.err != nil && r.failureCount > 0 }
 
 // NewService returns a Service, which checks nothing until RunLeader.
 func NewService(options Options) *Service {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
 	if options.SetUnfitReplicas == nil {
 		options.SetUnfitReplicas = func([]string) {}
 	}

@@ -158,6 +158,7 @@ func New(options Options) *Server {
 	server.NodeCheck = nodecheck.NewService(nodecheck.Options{
 		Scheduler: scheduler, Caller: options.Caller, ListNodes: server.listNodes, RoundInterval: options.PollInterval,
 		Name: options.Identity.Name, SetUnfitReplicas: server.setUnfitReplicas, TokenKey: options.TokenKey,
+		Logger: logger,
 	})
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,
