@@ -147,9 +147,17 @@ run_phase() {
 
 finish_load() {
   rm -f rate
-  [[ ! -e recorder.lock ]] || signal_processes TERM recorder.lock
+  if [[ -e recorder.lock ]]; then
+    signal_processes TERM recorder.lock
+    record_check history flock recorder.lock faults check --require-races= history.record
+  fi
+  # A process that still waits for an operation then counts as a failure, and reports what it has checked.
+  local lock deadline=$((SECONDS + 40))
+  for lock in "$workload"-*.lock; do
+    record_check exit flock --timeout $((deadline > SECONDS ? deadline - SECONDS : 0)) "$lock" true
+  done
+  signal_processes INT "$workload"-*.lock
   wait_for_benchmarks "$workload"
-  [[ ! -e recorder.lock ]] || record_check history flock recorder.lock faults check --require-races= history.record
 }
 
 check_cluster() {

@@ -53,6 +53,7 @@ func (r *report) judgeRun() {
 	r.judgeSchedule()
 	r.judgeCheck("catalog_answers", len(r.hosts[roleCatalogLoad]))
 	r.judgeCheck("history", 1)
+	r.judgeCheck("exit", 1)
 	if !r.isCatalogAlone() {
 		r.judgeBlockServers()
 	}
