@@ -167,7 +167,7 @@ func (c *Client) ReadChanges(ctx context.Context, path string, options ChangeOpt
 			Path: request.Path, AfterPosition: &page.Position, EndPosition: protocol.GetRevisionEnd(revision),
 		})
 	}
-	return ChangeBatch{}, c.explainChangeLogError(ctx, request.Path, err)
+	return ChangeBatch{}, c.explainHistoryError(ctx, request.Path, err, "the change log")
 }
 
 // watchChanges returns nil after a failure. ListChanges then searches for a working node, or repeats the refusal.
@@ -181,11 +181,12 @@ func (c *Client) watchChanges(ctx context.Context, request *protocol.ListChanges
 	return page
 }
 
-func (c *Client) explainChangeLogError(ctx context.Context, path string, err error) error {
+// explainHistoryError converts an error of a request for subject, which reads the past at path.
+func (c *Client) explainHistoryError(ctx context.Context, path string, err error, subject string) error {
 	if errors.Is(err, errcode.Conflict) {
 		return &ConflictError{Path: path, Message: err.Error()}
 	}
-	return c.explainMissingLevel(ctx, err, "the change log")
+	return c.explainMissingLevel(ctx, err, subject)
 }
 
 func (o ChangeOptions) encode(path string) (*protocol.ListChangesRequest, error) {

@@ -19,7 +19,8 @@ func (c *Client) CloneDirectory(ctx context.Context, source, path string) (FileI
 		return FileInfo{}, err
 	}
 	defer transaction.Abandon()
-	result, err := c.submitDirectoryClone(ctx, transaction, source, path)
+	result, err := c.submitDirectoryClone(ctx, transaction,
+		&protocol.CloneDirectoryRequest{SourcePath: source, Path: path})
 	if err != nil {
 		return FileInfo{}, err
 	}
@@ -29,6 +30,13 @@ func (c *Client) CloneDirectory(ctx context.Context, source, path string) (FileI
 // CommitDirectoryClone is Client.CloneDirectory for a program that records ID first, to learn the outcome after a
 // crash. The transaction must have no operation. Every outcome finishes it.
 func (t *Transaction) CommitDirectoryClone(ctx context.Context, source, path string) (CommitResult, error) {
+	return t.commitDirectoryClone(ctx, &protocol.CloneDirectoryRequest{SourcePath: source, Path: path})
+}
+
+func (t *Transaction) commitDirectoryClone(
+	ctx context.Context, request *protocol.CloneDirectoryRequest,
+) (CommitResult, error) {
+	source := request.SourcePath
 	err := t.modify(func() error {
 		if len(t.operations) > 0 {
 			return errcode.InvalidArgument.Errorf("the clone of directory %q must be alone in its transaction", source)
@@ -43,7 +51,7 @@ func (t *Transaction) CommitDirectoryClone(ctx context.Context, source, path str
 		return CommitResult{}, err
 	}
 	t.reservation.Release()
-	result, err := t.client.submitDirectoryClone(ctx, t.lease, source, path)
+	result, err := t.client.submitDirectoryClone(ctx, t.lease, request)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.finish()
@@ -51,17 +59,20 @@ func (t *Transaction) CommitDirectoryClone(ctx context.Context, source, path str
 }
 
 func (c *Client) submitDirectoryClone(
-	ctx context.Context, transaction *session.Transaction, source, path string,
+	ctx context.Context, transaction *session.Transaction, request *protocol.CloneDirectoryRequest,
 ) (CommitResult, error) {
-	source, sourceError := limits.CleanEntryPath(source)
-	path, pathError := limits.CleanEntryPath(path)
+	source, sourceError := limits.CleanEntryPath(request.SourcePath)
+	path, pathError := limits.CleanEntryPath(request.Path)
 	if err := cmp.Or(sourceError, pathError); err != nil {
 		return CommitResult{}, err
 	}
 	result, err := transaction.SubmitAttempt(func(attempt *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		request := &protocol.CloneDirectoryRequest{Attempt: attempt.Attempt, SourcePath: source, Path: path}
+		request.Attempt, request.SourcePath, request.Path = attempt.Attempt, source, path
 		return catalogclient.CallMutation(ctx, c.catalog, protocol.CloneDirectory, request)
 	})
 	decoded, err := decodeOutcome(TransactionID(transaction.ID), path, result, err)
+	if request.ReplacesDirectory {
+		return decoded, err
+	}
 	return decoded, markAbsenceRequired(err)
 }

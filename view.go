@@ -3,7 +3,6 @@ package cowstore
 import (
 	"cmp"
 	"context"
-	"errors"
 	"io/fs"
 	"iter"
 	"sync/atomic"
@@ -76,10 +75,7 @@ func (v *View) resolve(ctx context.Context, request *protocol.OpenViewRequest) e
 }
 
 func (v *View) explainError(ctx context.Context, path string, err error) error {
-	if errors.Is(err, errcode.Conflict) {
-		return newConflictError(path, nil, err.Error())
-	}
-	return v.client.explainMissingLevel(ctx, err, "reading the past")
+	return v.client.explainHistoryError(ctx, path, err, "reading the past")
 }
 
 // Close releases the snapshot. It makes no round trip and is idempotent.

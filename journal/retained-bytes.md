@@ -24,7 +24,7 @@ Four holes showed:
 - After `purge`, the records would have returned their shares a second time. The row has the revision of its reset.
 
 The factor 5 is a judgement: a directory may rewrite all that it holds five times in six hours. The client reports the uploaded size, so a modified client can understate it; the block servers know
-the true figure, but not the path. `purge` of a part of a quota's directory does not lower the sums. Snapshots should add the bytes that only they hold to `estimateRetainedBytes`.
+the true figure, but not the path. [snapshots.md](snapshots.md) has what snapshots add to the sums.
 
 ## Lowering `retention`
 

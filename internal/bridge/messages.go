@@ -64,6 +64,12 @@ type request struct {
 	SinceUs *int64          `json:"since_us"`
 	Follow  bool            `json:"follow"`
 
+	Name      string        `json:"name"`
+	Duration  time.Duration `json:"duration_ns"`
+	KeepCount int           `json:"keep"`
+	AtNs      *int64        `json:"at_ns"`
+	View      handle        `json:"view"`
+
 	socket net.Conn
 	// buffer is the channel's shared memory. The parent does not touch it until it has the response.
 	buffer []byte

@@ -27,6 +27,8 @@ func (s *server) executeRequest(ctx context.Context, encoded []byte, call *reque
 		return s.callFile(ctx, object, call)
 	case *cowstore.Reader:
 		return callReader(object, call)
+	case *cowstore.View:
+		return s.callView(ctx, object, call)
 	case *cowstore.Lock:
 		if call.Method != "unlock" {
 			return nil, newMethodError(call)
@@ -41,13 +43,6 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 	case "stat":
 		info, err := s.client.StatVersion(ctx, call.Path, call.Version)
 		return encodeFileInfo(info), err
-	case "get_extended_attributes":
-		info, err := s.client.Stat(ctx, call.Path)
-		return info.ExtendedAttributes, err
-	case "resolve_symlinks":
-		return s.client.EvalSymlinks(ctx, call.Path, call.FollowLast)
-	case "list_directory":
-		return collectEntries(s.client.ReadDir(ctx, call.Path), encodeFileInfo)
 	case "list_directory_with_deleted":
 		return collectEntries(s.client.ReadDirWithDeleted(ctx, call.Path), encodeFileInfo)
 	case "list_history":
@@ -59,7 +54,7 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 	case "lock":
 		return nil, s.acquireLock(ctx, call)
 	case "list_locks":
-		return collectEntries(s.client.ListLocks(ctx, call.Path), func(lock cowstore.LockInfo) any { return lock })
+		return collectEntries(s.client.ListLocks(ctx, call.Path), keepEncoding)
 	case "clone_directory":
 		info, err := s.client.CloneDirectory(ctx, call.Source, call.Path)
 		return encodeFileInfo(info), err
@@ -67,11 +62,7 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 		return encodeCommitResult(s.resolveTransaction(ctx, call.Transaction))
 	case "open":
 		reader, err := s.client.OpenVersion(ctx, call.Path, call.Version)
-		if err != nil {
-			return nil, err
-		}
-		s.objects.Store(call.NewHandle, reader)
-		return encodeFileInfo(reader.Info()), nil
+		return s.storeReader(call, reader, err)
 	case "begin":
 		transaction, err := s.client.Begin(ctx)
 		if err != nil {
@@ -80,7 +71,30 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 		s.objects.Store(call.NewHandle, transaction)
 		return transaction.ID(), nil
 	}
+	return s.callSnapshotMethod(ctx, call)
+}
+
+// callTree serves the methods that the client and a view share.
+func (s *server) callTree(ctx context.Context, tree cowstore.Tree, call *request) (any, error) {
+	switch call.Method {
+	case "get_extended_attributes":
+		info, err := tree.Stat(ctx, call.Path)
+		return info.ExtendedAttributes, err
+	case "resolve_symlinks":
+		return tree.EvalSymlinks(ctx, call.Path, call.FollowLast)
+	case "list_directory":
+		return collectEntries(tree.ReadDir(ctx, call.Path), encodeFileInfo)
+	}
 	return nil, newMethodError(call)
+}
+
+// storeReader takes the results of an Open.
+func (s *server) storeReader(call *request, reader *cowstore.Reader, err error) (any, error) {
+	if err != nil {
+		return nil, err
+	}
+	s.objects.Store(call.NewHandle, reader)
+	return encodeFileInfo(reader.Info()), nil
 }
 
 func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Transaction, call *request) (any, error) {
@@ -119,6 +133,8 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 		return nil, transaction.SetAttributes(call.Path, options...)
 	case "commit":
 		return s.commitTransaction(ctx, transaction, transaction.Commit, call)
+	case "commit_view_clone":
+		return s.commitViewClone(ctx, transaction, call)
 	case "commit_directory_clone":
 		return s.commitTransaction(ctx, transaction, func(ctx context.Context) (cowstore.CommitResult, error) {
 			return transaction.CommitDirectoryClone(ctx, call.Source, call.Path)

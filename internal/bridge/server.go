@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"strings"
 	"sync"
 
 	"golang.org/x/sys/unix"
@@ -25,7 +26,7 @@ const (
 
 type server struct {
 	client *cowstore.Client
-	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Lock, *cowstore.Transaction or *commitRecord.
+	// objects maps each handle to an openFile, a *commitRecord, or a Reader, Lock, Transaction or View of the library.
 	objects sync.Map
 	// lastCommits maps a transaction's ID to the *commitRecord of its last attempt, while that is in objects.
 	lastCommits sync.Map
@@ -141,7 +142,7 @@ func (s *server) serveChannel(ctx context.Context, socket net.Conn, buffer []byt
 		if sendResponse(socket, result, err) != nil {
 			// The caller was interrupted, and its release message may have arrived before the object existed.
 			// A commit's record is the exception: it exists for this case.
-			if call.Method != "commit" && call.Method != "commit_directory_clone" {
+			if !strings.HasPrefix(call.Method, "commit") {
 				s.releaseObject(call.NewHandle)
 			}
 			return
@@ -153,6 +154,8 @@ func (s *server) releaseObject(released handle) {
 	object, _ := s.objects.LoadAndDelete(released)
 	switch object := object.(type) {
 	case *cowstore.Reader:
+		object.Close()
+	case *cowstore.View:
 		object.Close()
 	case *cowstore.Transaction:
 		object.Abort()

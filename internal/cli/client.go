@@ -16,6 +16,18 @@ const streamArgument = "-"
 // withClient adapts a command that uses the client library.
 func (a *application) withClient(run func(context.Context, *cowstore.Client, []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
+		return a.withLiteralArguments(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
+			if err := resolveArguments(command, client, client, arguments); err != nil {
+				return err
+			}
+			return run(ctx, client, arguments)
+		})(command, arguments)
+	}
+}
+
+// withLiteralArguments is withClient that follows no symbolic link in the arguments.
+func (a *application) withLiteralArguments(run func(context.Context, *cowstore.Client, []string) error) runFunc {
+	return func(command *cobra.Command, arguments []string) error {
 		// A command reads each block at most once, so a data cache would only use memory.
 		client, err := a.dialClient(command.Context(), cowstore.WithCacheSize(0),
 			cowstore.WithOutageReporter(func(message string) { fmt.Fprintln(a.stderr, "warning:", message) }))
@@ -24,9 +36,6 @@ func (a *application) withClient(run func(context.Context, *cowstore.Client, []s
 		}
 		// If the lease cannot be released, it expires. That does not change the command's outcome.
 		defer client.Close()
-		if err := resolveArguments(command, client, arguments); err != nil {
-			return err
-		}
 		return run(command.Context(), client, arguments)
 	}
 }

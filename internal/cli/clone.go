@@ -16,14 +16,18 @@ type cloneOptions struct {
 
 func newCloneCommand(app *application) *cobra.Command {
 	var options cloneOptions
+	var past pastFlags
 	command := &cobra.Command{
 		Use:   "clone SOURCE PATH",
 		Short: "Copy a file or a directory without copying its data",
 		Long: `Copy a file or a directory without copying its data.
 With -r, PATH must be absent and becomes a copy of the directory as it was at one moment.`,
 		Args: cobra.ExactArgs(2),
-		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			source, path := arguments[0], arguments[1]
+		RunE: app.withSource(&past, func(ctx context.Context, tree source, arguments []string) error {
+			client, source, path := tree.client, arguments[0], arguments[1]
+			if tree.view != nil {
+				return app.clonePast(ctx, tree.view, source, path, options)
+			}
 			if options.recursive {
 				if info, err := client.StatVersion(ctx, source, options.version); err != nil {
 					return err
@@ -43,16 +47,45 @@ With -r, PATH must be absent and becomes a copy of the directory as it was at on
 	registerRecursiveFlag(command, &options.recursive, "clone a directory tree")
 	command.Flags().Var((*versionFlag)(&options.version), "version",
 		"clone this version of SOURCE instead of the current one")
+	past.register(command, "version")
 	return command
 }
 
 func (a *application) cloneDirectory(
 	ctx context.Context, client *cowstore.Client, source, path string, options cloneOptions,
 ) error {
-	if options != (cloneOptions{recursive: true}) {
-		return newUsageError("%q is a directory, and --version, --if-version and --force apply only to files", source)
+	if err := options.checkDirectory(source); err != nil {
+		return err
 	}
 	info, err := client.CloneDirectory(ctx, source, path)
+	if err != nil {
+		return err
+	}
+	return a.printFile(info)
+}
+
+func (o cloneOptions) checkDirectory(source string) error {
+	if o != (cloneOptions{recursive: o.recursive}) {
+		return newUsageError("%q is a directory, and --version, --if-version and --force apply only to files", source)
+	}
+	return nil
+}
+
+func (a *application) clonePast(
+	ctx context.Context, view *cowstore.View, source, path string, options cloneOptions,
+) error {
+	info, err := view.Stat(ctx, source)
+	switch {
+	case err != nil:
+	case info.Type == cowstore.TypeDirectory:
+		err = options.checkDirectory(source)
+	default:
+		err = checkFileDestination(path)
+	}
+	if err != nil {
+		return err
+	}
+	info, err = view.Clone(ctx, source, path, appendRecursive(options.recursive, options.buildOption())...)
 	if err != nil {
 		return err
 	}

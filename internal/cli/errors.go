@@ -38,6 +38,7 @@ var failures = map[errcode.Code]failure{
 	errcode.PermissionDenied: {
 		exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access.",
 	},
+	errcode.Locked:       {exitConflict, "Nothing changed. `cowstore lock ls` lists the locks."},
 	errcode.NotLeader:    {exitRefused, statusRemedy},
 	errcode.NoQuorum:     {exitRefused, statusRemedy},
 	errcode.Unreachable:  {exitRefused, statusRemedy},

@@ -21,6 +21,7 @@ type getOptions struct {
 
 func newGetCommand(app *application) *cobra.Command {
 	var options getOptions
+	var past pastFlags
 	command := &cobra.Command{
 		Use:   "get PATH LOCAL",
 		Short: "Download a file or a directory, or write a file to stdout (-)",
@@ -30,7 +31,7 @@ download left, are not downloaded again.
 With -r, LOCAL is the copy itself, and running the command again skips identical files.`,
 		Example: "  cowstore get /show/shot/scene.usd scene.usd\n  cowstore get /show/shot/scene.usd - --length 4KiB",
 		Args:    cobra.ExactArgs(2),
-		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
+		RunE: app.withSource(&past, func(ctx context.Context, tree source, arguments []string) error {
 			path, local := arguments[0], arguments[1]
 			_, isDescriptor := findDescriptor(local)
 			if isDescriptor && isSameFile(local, "/proc/self/fd/1") {
@@ -46,9 +47,10 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 			case isDescriptor && options.isRecursive:
 				return newUsageError("the file descriptor %q cannot be the destination with -r", local)
 			case !options.isRecursive:
-				return app.getFile(ctx, client, path, local, options)
+				return app.getFile(ctx, tree, path, local, options)
 			}
-			return app.transferTree(client, options.treeFlags, func(copier *transfer.Copier) (transfer.Summary, error) {
+			return app.transferTree(tree.client, options.treeFlags, func(copier *transfer.Copier) (transfer.Summary, error) {
+				copier.Source = tree.Tree
 				return copier.GetTree(ctx, path, local)
 			})
 		}),
@@ -62,18 +64,17 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 	for _, name := range []string{"version", "offset", "length"} {
 		command.MarkFlagsMutuallyExclusive("recursive", name)
 	}
+	past.register(command, "version")
 	return command
 }
 
-func (a *application) getFile(
-	ctx context.Context, client *cowstore.Client, path, local string, options getOptions,
-) error {
-	reader, err := client.OpenVersion(ctx, path, options.version)
+func (a *application) getFile(ctx context.Context, tree source, path, local string, options getOptions) error {
+	reader, err := tree.openVersion(ctx, path, options.version)
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
-	copier, stopProgress := a.startTransfer(client)
+	copier, stopProgress := a.startTransfer(tree.client)
 	download := func(output io.Writer) error { return copier.GetStream(reader, options.selection, output) }
 	switch _, isDescriptor := findDescriptor(local); {
 	case local == streamArgument:

@@ -131,17 +131,22 @@ func formatChanges(changes []cowstore.Change, hasHeader bool) (rows [][]string) 
 		rows = append(rows, []string{"CURSOR", "TIME", "USER", "OPERATION", "VERSION", "PATH"})
 	}
 	for _, change := range changes {
-		name := change.Path
-		if change.Type == cowstore.TypeDirectory && name != "/" {
-			name += "/"
-		}
-		if change.OldPath != "" {
-			name += " (from " + change.OldPath + ")"
-		}
+		name := formatChangedPath(change.Path, change.OldPath, change.Type)
 		rows = append(rows, []string{
 			string(change.Cursor), change.Time.Local().Format(time.DateTime), change.User,
 			fmt.Sprintf("%-*s", len(cowstore.ChangeAttributes), change.Operation), fmt.Sprint(change.Version), name,
 		})
 	}
 	return rows
+}
+
+// formatChangedPath takes an empty oldPath unless the change is a rename.
+func formatChangedPath(path, oldPath string, fileType cowstore.FileType) string {
+	if fileType == cowstore.TypeDirectory && path != "/" {
+		path += "/"
+	}
+	if oldPath != "" {
+		path += " (from " + oldPath + ")"
+	}
+	return path
 }

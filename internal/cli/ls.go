@@ -21,27 +21,26 @@ const listingPageLength = 10_000
 
 func newListCommand(app *application) *cobra.Command {
 	var recursive, includesDeleted bool
+	var past pastFlags
 	command := &cobra.Command{
 		Use:   "ls [PATH]",
 		Short: "List a directory (default /)",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			path := "/"
-			if len(arguments) > 0 {
-				path = arguments[0]
-			}
+		RunE: app.withSource(&past, func(ctx context.Context, tree source, arguments []string) error {
+			path := arguments[0]
 			if includesDeleted {
-				return app.printFiles(modifiedColumn, listWithDeleted(ctx, client, path, recursive))
+				return app.printFiles(modifiedColumn, listWithDeleted(ctx, tree.client, path, recursive))
 			}
-			root, err := client.Stat(ctx, path)
+			root, err := tree.Stat(ctx, path)
 			if err != nil {
 				return err
 			}
-			return app.printFiles(modifiedColumn, listFiles(ctx, client, root, recursive))
+			return app.printFiles(modifiedColumn, listFiles(ctx, tree, root, recursive))
 		}),
 	}
 	registerRecursiveFlag(command, &recursive, "list subdirectories too")
 	command.Flags().BoolVar(&includesDeleted, "deleted", false, "also list deleted entries that can be restored")
+	past.register(command, "deleted")
 	return command
 }
 

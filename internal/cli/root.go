@@ -79,6 +79,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newHistoryCommand(app),
 		newLogCommand(app),
 		newRestoreCommand(app),
+		newSnapshotCommand(app),
 		newPurgeCommand(app),
 		newDiffCommand(app),
 		newUsageCommand(app),

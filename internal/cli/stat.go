@@ -15,12 +15,13 @@ import (
 
 func newStatCommand(app *application) *cobra.Command {
 	var version cowstore.Version
+	var past pastFlags
 	command := &cobra.Command{
 		Use:   "stat PATH",
 		Short: "Describe a file, a directory or a symlink",
 		Args:  cobra.ExactArgs(1),
-		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			info, err := client.StatVersion(ctx, arguments[0], version)
+		RunE: app.withSource(&past, func(ctx context.Context, tree source, arguments []string) error {
+			info, err := tree.statVersion(ctx, arguments[0], version)
 			if err != nil {
 				return err
 			}
@@ -28,6 +29,7 @@ func newStatCommand(app *application) *cobra.Command {
 		}),
 	}
 	command.Flags().Var((*versionFlag)(&version), "version", "describe this version instead of the current one")
+	past.register(command, "version")
 	return command
 }
 

@@ -10,14 +10,21 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// resolveArguments follows the symbolic links in the arguments that are paths in the store.
-func resolveArguments(command *cobra.Command, client *cowstore.Client, arguments []string) error {
+// resolveArguments follows the symbolic links in the arguments that are paths in the store: for the first one in
+// firstTree, and for the others in the present.
+func resolveArguments(
+	command *cobra.Command, firstTree cowstore.Tree, client *cowstore.Client, arguments []string,
+) error {
 	indexes, hasStoredPaths := storedPathArguments[command.Name()]
 	for index, argument := range arguments {
 		if !hasStoredPaths || indexes != nil && !slices.Contains(indexes, index) {
 			continue
 		}
-		resolved, err := client.EvalSymlinks(command.Context(), argument, followsLastSymlink(command, argument))
+		tree := firstTree
+		if index > 0 {
+			tree = client
+		}
+		resolved, err := tree.EvalSymlinks(command.Context(), argument, followsLastSymlink(command, argument))
 		if err != nil {
 			return err
 		}
@@ -47,8 +54,10 @@ func (a *application) checkLiteralPath(ctx context.Context, path string, include
 // followsLastSymlink reports whether command acts on the target of a link that argument names, and not on the link.
 func followsLastSymlink(command *cobra.Command, argument string) bool {
 	switch command.Name() {
-	case "diff", "patch":
+	case "patch":
 		return true
+	case "diff":
+		return !command.Flags().Changed("recursive") || strings.HasSuffix(argument, "/")
 	case "get":
 		// A version belongs to the history of the name, which may have been a file before it became a link.
 		return !command.Flags().Changed("recursive") && !command.Flags().Changed("version") ||

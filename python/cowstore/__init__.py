@@ -30,8 +30,10 @@ from ._errors import (
 from ._files import BinaryReader, BinaryWriter, TextWriter
 from ._info import FileInfo
 from ._lock import Lock, LockInfo
+from ._snapshots import Difference, PurgeResult, Snapshot, SnapshotSchedule
 from ._transaction import Transaction
 from ._version import read_version
+from ._view import View
 
 __version__ = read_version()
 
@@ -45,6 +47,7 @@ __all__ = [
     "Client",
     "ConflictError",
     "CorruptError",
+    "Difference",
     "Error",
     "FileInfo",
     "InvalidArgumentError",
@@ -62,10 +65,14 @@ __all__ = [
     "OutcomeUnknownError",
     "OverloadedError",
     "PermissionDeniedError",
+    "PurgeResult",
     "QuotaExceededError",
     "RefusedError",
+    "Snapshot",
+    "SnapshotSchedule",
     "StaleError",
     "TextWriter",
     "Transaction",
     "UnavailableError",
+    "View",
 ]

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any, Literal
 
 from ._bridge import Launcher
-from ._info import StrPath, convert_time
+from ._info import StrPath, convert_time, encode_time
 
 
 @dataclasses.dataclass(frozen=True)
@@ -41,11 +41,7 @@ def encode_start(after: str | None, since: datetime.datetime | datetime.timedelt
         raise ValueError(f"after={after!r} must be a cursor, and excludes since={since!r}")
     if since is None:
         return {"after": after}
-    if isinstance(since, datetime.timedelta):
-        since = datetime.datetime.now(datetime.timezone.utc) - since
-    if not isinstance(since, datetime.datetime):
-        raise TypeError(f"since must be a datetime or a timedelta, not {type(since).__name__}")
-    return {"since_us": round(since.timestamp() * 1e6)}
+    return {"since_us": encode_time("since", since)}
 
 
 def iterate_changes(launcher: Launcher, path: StrPath, start: dict[str, Any], follow: bool) -> Iterator[Change]:

@@ -1,7 +1,5 @@
 """The connection to a cluster."""
 
-import base64
-import contextlib
 import datetime
 import io
 import os
@@ -11,16 +9,19 @@ from typing import Any, Literal, overload
 from ._bridge import Handle, Launcher
 from ._changes import Change, encode_start, iterate_changes
 from ._commit import PendingCommit, build_unknown_error
-from ._errors import BridgeError, NotDirectoryError, NotFoundError
+from ._errors import BridgeError
 from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextReader, TextWriteMode, TextWriter, parse_mode
-from ._info import FileInfo, StrPath
+from ._info import FileInfo, StrPath, encode_time
 from ._lock import Lock, LockInfo
 from ._operations import Operations
 from ._raw import RawReader
+from ._snapshots import Difference, PurgeResult, Snapshot, SnapshotSchedule, encode_duration
 from ._transaction import Transaction, open_writer
+from ._tree import Tree
+from ._view import View
 
 
-class Client(Operations[FileInfo]):
+class Client(Operations[FileInfo], Tree):
     """A connection to one cluster. It can be shared by threads, inherited by a forked child, and pickled.
 
     `config` is the path of the user's TOML file, by default $COWSTORE_CONFIG. `timeout` bounds each request with its
@@ -154,22 +155,6 @@ class Client(Operations[FileInfo]):
         """Describe `path`, or its retained `version`, without following a symlink."""
         return FileInfo(**self._call_method("stat", path=path, version=version))
 
-    def get_extended_attributes(self, path: StrPath) -> dict[str, bytes]:
-        """Return the extended attributes of `path`, which set_attributes changes."""
-        encoded = self._call_method("get_extended_attributes", path=path) or {}
-        return {name: base64.b64decode(value) for name, value in encoded.items()}
-
-    def resolve_symlinks(self, path: StrPath, *, follow_last: bool = True) -> str:
-        """Like os.path.realpath. Without `follow_last`, a symlink in the last component is kept."""
-        return str(self._call_method("resolve_symlinks", path=path, follow_last=follow_last))
-
-    def exists(self, path: StrPath) -> bool:
-        """Report whether `path` exists. An unreachable cluster raises an exception."""
-        with contextlib.suppress(NotFoundError, NotDirectoryError):
-            self.stat(path)
-            return True
-        return False
-
     def list_directory(self, path: StrPath, *, deleted: bool = False) -> list[FileInfo]:
         """Return the entries of a directory, sorted by name. `deleted` adds those that restore would bring back."""
         method = "list_directory_with_deleted" if deleted else "list_directory"
@@ -197,6 +182,49 @@ class Client(Operations[FileInfo]):
     def get_cursor(self, path: StrPath) -> str:
         """Return the end of the change log. Listing `path` and then iterating after this cursor misses no change."""
         return str(self._call_method("get_cursor", path=path))
+
+    def create_snapshot(self, path: StrPath, name: str, *, expires: datetime.timedelta | None = None) -> Snapshot:
+        """Take a snapshot of a directory. Without a write grant for all of it, `expires` is at most 7 days."""
+        duration_ns = 0 if expires is None else encode_duration("expires", expires)
+        return Snapshot(**self._call_method("create_snapshot", path=path, name=name, duration_ns=duration_ns))
+
+    def remove_snapshot(self, path: StrPath, name: str) -> None:
+        """Remove a snapshot that this user took. An administrator may remove any."""
+        self._call_method("remove_snapshot", path=path, name=name)
+
+    def list_snapshots(self, path: StrPath = "/") -> list[Snapshot]:
+        """Return the snapshots at and below `path`, by path and then oldest first."""
+        return [Snapshot(**entry) for entry in self._call_method("list_snapshots", path=path)]
+
+    def schedule_snapshots(self, path: StrPath, *, interval: datetime.timedelta, keep: int) -> None:
+        """Make the cluster take a snapshot of `path` now and after each `interval`, and `keep` that many of them."""
+        self._call_method("schedule_snapshots", path=path, duration_ns=encode_duration("interval", interval), keep=keep)
+
+    def disable_snapshot_schedule(self, path: StrPath) -> None:
+        """Remove the schedule of `path`, and keep its snapshots."""
+        self._call_method("disable_snapshot_schedule", path=path)
+
+    def list_snapshot_schedules(self, path: StrPath = "/") -> list[SnapshotSchedule]:
+        """Return the schedules at and below `path`."""
+        return [SnapshotSchedule(**entry) for entry in self._call_method("list_snapshot_schedules", path=path)]
+
+    def open_snapshot(self, path: StrPath, name: str) -> View:
+        """Open the snapshot `name` of `path`, or else of its nearest ancestor that has one of that name."""
+        return View(self._launcher, {"path": path, "name": name})
+
+    def open_at(self, time: datetime.datetime | datetime.timedelta | int) -> View:
+        """Open the namespace as of a time within the retention period, a duration before now, or Unix nanoseconds."""
+        return View(self._launcher, {"at_ns": time if isinstance(time, int) else encode_time("time", time) * 1000})
+
+    def diff_trees(self, old_path: StrPath, path: StrPath) -> list[Difference]:
+        """Return what turns the tree at `old_path` into that at `path`. View.diff_trees compares with the past."""
+        return [Difference(**entry) for entry in self._call_method("diff_trees", source=old_path, path=path)]
+
+    def purge(self, path: StrPath) -> PurgeResult:
+        """Erase the earlier and deleted versions at and below `path`, for good. Only an administrator may."""
+        result = self._call_method("purge", path=path)
+        holders = [Snapshot(**entry) for entry in result["snapshots"]]
+        return PurgeResult(result["version_count"], result["logical_bytes"], holders)
 
     def lock(
         self, path: StrPath, *, shared: bool = False, blocking: bool = True, offset: int = 0, length: int = 0

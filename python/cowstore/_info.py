@@ -13,6 +13,15 @@ def convert_time(time_ns: int) -> datetime.datetime:
     return datetime.datetime.fromtimestamp(time_ns / 1e9, datetime.timezone.utc)
 
 
+def encode_time(name: str, time: datetime.datetime | datetime.timedelta) -> int:
+    """Return the Unix microseconds of the argument `name`, which is a time or a duration before now."""
+    if isinstance(time, datetime.timedelta):
+        time = datetime.datetime.now(datetime.timezone.utc) - time
+    if not isinstance(time, datetime.datetime):
+        raise TypeError(f"{name} must be a datetime or a timedelta, not {type(time).__name__}")
+    return round(time.timestamp() * 1e6)
+
+
 @dataclasses.dataclass(frozen=True)
 class FileInfo:
     """A directory entry at one version. Versions are unique in the cluster and grow with each commit."""

@@ -5,7 +5,7 @@ import errno
 import io
 import operator
 import os
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 from ._bridge import BUFFER_SIZE, Handle, Launcher
@@ -81,16 +81,19 @@ class RawReader(_RawFile):
 
     mode = "rb"
 
-    def __init__(self, launcher: Launcher, path: StrPath, version: int | None) -> None:
-        self._launcher = launcher
+    def __init__(
+        self, launcher: Launcher, path: StrPath, version: int | None, get_view: Callable[[], Handle] | None = None
+    ) -> None:
+        self._launcher, self._get_view = launcher, get_view
         self.info = self._open_version(path, version)
         self.name, self.size = self.info.path, self.info.size
 
     def _open_version(self, path: StrPath, version: int | None) -> FileInfo:
-        handle = Handle(self._launcher.get_bridge())
-        info = FileInfo(**handle.bridge.call_method("open", new_handle=handle.number, path=path, version=version))
+        view = self._get_view() if self._get_view else None
+        handle = Handle(view.bridge if view else self._launcher.get_bridge())
+        info = (view or handle.bridge).call_method("open", new_handle=handle.number, path=path, version=version)
         self._handle = handle
-        return info
+        return FileInfo(**info)
 
     def _get_handle(self) -> Handle:
         if not self._handle.bridge.is_open:

@@ -24,6 +24,7 @@ var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
 		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
+		CreateSnapshot RemoveSnapshot ScheduleSnapshots ListSnapshots ListSnapshotSchedules OpenView DiffTrees
 		ReadDirectories LoadDirectories RenewMountCache`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,

@@ -131,10 +131,14 @@ func TestLogFollowsAcrossTheLossOfLeadersAndProxies(t *testing.T) {
 	}
 }
 
-// The guide's shell example prints the guide's output, apart from its numbers.
 func TestChangeLogGuide(t *testing.T) {
 	t.Parallel()
-	guide, err := os.ReadFile("../../docs/guide/change-log.md")
+	requireGuideOutput(t, "change-log.md")
+}
+
+// requireGuideOutput requires that a guide's shell example prints the guide's output, apart from its numbers.
+func requireGuideOutput(t *testing.T, name string) {
+	guide, err := os.ReadFile("../../docs/guide/" + name)
 	require.NoError(t, err)
 	blocks := regexp.MustCompile("(?s)```sh\n(.*?)```\n\n```\n(.*?)```").FindStringSubmatch(string(guide))
 	cluster := startRetainingCluster(t)

@@ -77,7 +77,8 @@ func TestPurgeFreesTheHistoryOfOnePath(t *testing.T) {
 
 	cluster.MustFail(t, exitRefused, "purge", "/shot", "--config", userConfig)
 	cluster.MustFail(t, exitNotFound, "purge", "/missing")
-	require.JSONEq(t, fmt.Sprintf(`{"path": "/shot", "version_count": 3, "logical_bytes": %d}`, 12*blockSize),
+	require.JSONEq(t,
+		fmt.Sprintf(`{"path": "/shot", "version_count": 3, "logical_bytes": %d, "snapshots": []}`, 12*blockSize),
 		cluster.MustRun(t, "purge", "/shot", "--json"))
 	require.Equal(t, []fileInfo{current}, runJSON[[]fileInfo](t, cluster, "history", "/shot/replaced"))
 	cluster.MustFail(t, exitNotFound, "restore", "/shot/d/deleted")

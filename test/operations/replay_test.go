@@ -199,9 +199,13 @@ func (f *fixture) runEveryCommand() {
 		require.NoError(f.t, err)
 	}
 	runCommands(
+		"snapshot create /copy kept", "snapshot create /copy removed", "snapshot rm /copy removed",
+		"restore -r /copy --snapshot kept", "snapshot schedule /copy --interval 1d --keep 1",
 		"restore -r /tree", "purge /copy", "gc pause", "gc run --dry-run", "gc resume",
 		"catalog backup-schedule --directory DIRECTORY", "config set retention=0 --force",
 	)
+	require.Eventually(f.t, func() bool { return strings.Contains(f.MustRun(f.t, "snapshot", "ls"), "by rotation") },
+		clustertest.Timeout, clustertest.Timeout/1000)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")
 	require.NoError(f.t, f.StopNode(f.t.Context(), "proxy-1"))
 	runCommands("proxy remove proxy-1")

@@ -5,6 +5,8 @@ import (
 	"context"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -95,10 +97,15 @@ func authorizeDirectoryClone(
 	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
 ) (*protocol.CloneDirectoryRequest, error) {
 	permissions := loadCallerPermissions(reader, caller)
-	source, sourceError := expandPath(reader, permissions, request.SourcePath)
-	path, pathError := expandPath(reader, permissions, request.Path)
-	return &protocol.CloneDirectoryRequest{Attempt: request.Attempt, SourcePath: source, Path: path},
-		cmp.Or(sourceError, pathError, permissions.CheckTree(readLevel, source), permissions.CheckTree(writeLevel, path))
+	expanded := proto.CloneOf(request)
+	var sourceError, pathError, readError error
+	// loadPastSource checks the grants of a view's entries.
+	if request.View == nil {
+		expanded.SourcePath, sourceError = expandPath(reader, permissions, request.SourcePath)
+		readError = permissions.CheckTree(readLevel, expanded.SourcePath)
+	}
+	expanded.Path, pathError = expandPath(reader, permissions, request.Path)
+	return expanded, cmp.Or(sourceError, pathError, readError, permissions.CheckTree(writeLevel, expanded.Path))
 }
 
 // authorizeRestoredTree requires a read grant for all of a deleted entry, at the path at which it was deleted.

@@ -36,7 +36,7 @@ var (
 	relinkCommand = state.NewCommand[catalogpb.RelinkEntries, protocol.Empty](33, "RelinkEntries")
 
 	indexChangesCommand   = state.NewCommand[catalogpb.IndexChanges, protocol.Empty](200, "IndexChanges")
-	retireVersionsCommand = state.NewCommand[catalogpb.RetireVersions, protocol.PurgeResponse](201, "RetireVersions")
+	retireVersionsCommand = state.NewCommand[catalogpb.RetireVersions, catalogpb.PurgeTotals](201, "RetireVersions")
 )
 
 // RegisterCommands adds the catalog's commands to machine.

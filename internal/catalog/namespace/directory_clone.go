@@ -60,7 +60,11 @@ func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryC
 		}); err != nil {
 			return newPathRefusal(tx, command.Request.Path, err)
 		}
-		auditChange(tx, command.Caller, "clone", cleanPath(command.Request.SourcePath), directory)
+		action := "clone"
+		if command.Request.ReplacesDirectory {
+			action = "restore"
+		}
+		auditChange(tx, command.Caller, action, cleanPath(command.Request.SourcePath), directory)
 		return &protocol.CommitResult{Files: []*protocol.FileInfo{directory}}
 	})
 	discardDirectoryClone(tx, command.Inode)
@@ -74,26 +78,34 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 		return nil, err
 	}
 	command.Request = request
-	target, err := resolvePath(tx, command.Request.Path)
-	if err != nil {
+	target, err := resolveCloneTarget(tx, request)
+	if err := cmp.Or(checkDirectoryClone(tx, command.Inode), err); err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkDirectoryClone(tx, command.Inode), target.checkPrecondition(nil)); err != nil {
-		return nil, err
+	if request.ReplacesDirectory {
+		// Every earlier time then selects the state before the rollback.
+		command.Caller.Time = max(command.Caller.Time, int64(lastChangeTime.Get(tx))+1)
 	}
 	editor := newEditor(tx, command.Caller)
 	editor.quotas.addPath(tx, request.Path, true)
+	removed := getUsage(tx, target.file)
+	if target.file != nil {
+		editor.trashReplacedDirectory(target, removed)
+	}
 	if err := editor.createParents(target, nil); err != nil {
 		return nil, err
 	}
 	directory := editor.newInode(command.Source)
 	directory.Inode = command.Inode
+	if request.ReplacesDirectory {
+		directory.ModifiedTime = command.Source.ModifiedTime
+	}
 	editor.copyUsage(directory, command.Source, command.Usage, command.LogicalBytes)
 	editor.linkEntry(target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
 	target.file = directory
 	editor.logChange(protocol.Change_ADDED, target).IsRecursive = true
-	if err := editor.recordLink(target, pathExtent{}, usage{}, getUsage(tx, directory)); err != nil {
+	if err := editor.recordLink(target, pathExtent{}, removed, getUsage(tx, directory)); err != nil {
 		return nil, err
 	}
 	return summarizeFile(target.String(), directory), editor.finishCommand()

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -80,9 +81,13 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 // defaultDirectory is a template for newInode.
 var defaultDirectory = &protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]}
 
-// addVersion supersedes file's version, which was last current at path, with a new one that has root.
-func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root) {
-	e.supersedeVersion(file, path)
+// addVersion supersedes file's version, which was last current at path, with a new one that has root. That
+// is known to use sharedBytes of the superseded version.
+func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root, sharedBytes uint64) {
+	if bytes.Equal(root.Pointer, file.Root.Pointer) {
+		sharedBytes = root.Size
+	}
+	e.supersedeVersion(file, path, sharedBytes)
 	previousVersion := file.Version
 	file.Version, file.Root = lastID.Increment(e.tx), root
 	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time

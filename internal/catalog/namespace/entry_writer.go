@@ -172,7 +172,7 @@ func (w *entryWriter) untrashEntry(key state.Key) {
 }
 
 // supersedeVersion starts the retention of file's version, which was last current at path.
-func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string) {
+func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string, sharedBytes uint64) {
 	key := state.NewKey(file.Version)
 	row := versions.Get(w.tx, key)
 	row.SupersededEpoch = GetEpoch(w.tx)
@@ -182,7 +182,7 @@ func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string) {
 		row.CommitTime, row.Path = file.CommitTime, path
 	}
 	if w.keepsHistory() {
-		row.EndRevision = w.tx.Revision()
+		row.EndRevision, row.SharedBytes = w.tx.Revision(), sharedBytes
 		w.prepareRecord(0)
 		w.record.SupersededVersions = append(w.record.SupersededVersions, file.Version)
 	} else {

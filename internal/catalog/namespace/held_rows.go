@@ -39,6 +39,11 @@ func newHeldRow(kind catalogpb.HeldRow_Kind, key state.Key, inode, start, end ui
 	}
 }
 
+func newHeldVersionRow(reader state.Reader, version uint64, row *catalogpb.Version, end uint64) *catalogpb.HeldRow {
+	start := versionRoots.Get(reader, state.NewKey(row.Family, version)).CreatedRevision
+	return newHeldRow(catalogpb.HeldRow_VERSION, state.NewKey(version), row.Inode, start, end)
+}
+
 // resumeSearch purges a row that was held, unless a snapshot still holds it.
 func (b *taskBatch) resumeSearch(row *catalogpb.HeldRow) {
 	holder, isHeld := b.holdRow(row)
@@ -67,7 +72,7 @@ func (b *taskBatch) expirePastEntry(key state.Key, revision uint64) {
 }
 
 // markChangedDirectories lets a comparison with a snapshot find a change that leaves the log. key is that of the past
-// entry. The change of a directory's own entry may stand for an addition to it.
+// entry. An addition ends no entry but that of its directory, whose change time then differs.
 func (b *taskBatch) markChangedDirectories(key state.Key, revision uint64) {
 	mark := func(inode uint64, directory *searchedDirectory, _ uint64) bool {
 		if location := directory.location; location != nil && location.SubtreeChangedRevision < revision {
@@ -75,9 +80,6 @@ func (b *taskBatch) markChangedDirectories(key state.Key, revision uint64) {
 			locations.Put(b.tx, state.NewKey(inode), location)
 		}
 		return true
-	}
-	if file := pastEntries.Get(b.tx, key); file.Type == directoryType {
-		mark(file.Inode, b.holders.loadDirectory(file.Inode), 0)
 	}
 	b.holders.walkAncestors(newHeldRow(catalogpb.HeldRow_ENTRY, key, key.Uint64(0), 0, revision), mark)
 }
@@ -108,7 +110,7 @@ func (b *taskBatch) keepDeletedEntry(key state.Key, file *protocol.FileInfo, del
 // a snapshot holds it.
 func (b *taskBatch) keepDeletedLocation(inode, deletedRevision uint64) {
 	b.holders.forgetInode(inode)
-	if location := locations.Get(b.tx, state.NewKey(inode)); location.EndRevision == 0 {
+	if location := locations.Get(b.tx, state.NewKey(inode)); deletedRevision != 0 && location.EndRevision == 0 {
 		location.EndRevision = deletedRevision
 		if key := newPastLocationKey(inode, location.StartRevision); b.holdLocation(key, location) {
 			pastLocations.Put(b.tx, key, location)
@@ -122,9 +124,7 @@ func (b *taskBatch) releaseVersion(version uint64, row *catalogpb.Version) {
 	var isHeld bool
 	// Versions and snapshots have their numbers from one sequence.
 	if b.holders != nil && version < b.holders.summary.LastId && !row.PurgeDeferred {
-		start := versionRoots.Get(b.tx, state.NewKey(row.Family, version)).CreatedRevision
-		holder, isHeld = b.holdRow(
-			newHeldRow(catalogpb.HeldRow_VERSION, state.NewKey(version), row.Inode, start, row.EndRevision))
+		holder, isHeld = b.holdRow(newHeldVersionRow(b.tx, version, row, row.EndRevision))
 	}
 	b.settleVersion(version, row, holder, isHeld)
 }

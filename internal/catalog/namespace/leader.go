@@ -23,6 +23,10 @@ func (s *Service) RunLeader(ctx context.Context) {
 		s.runIndexer(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		s.runSnapshotSchedules(ctx)
+		return nil
+	})
 	for ctx.Err() == nil {
 		// The epoch is read before the wait, so it has lasted a whole interval when the proposal ends it (R3).
 		var epoch uint64

@@ -142,7 +142,7 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		putDirtyRow(e.tx, block.FamilyID(kind.Write.Root.Family), HasNewBlocks)
 		return e.writeContent(target, &protocol.FileInfo{
 			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
-		})
+		}, measureSharedBytes(kind.Write, target.file.GetVersion()))
 	case *protocol.Operation_Clone:
 		return e.cloneFile(target, source, precondition, kind.Clone)
 	case *protocol.Operation_Rename:
@@ -158,7 +158,7 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		}
 		return e.writeContent(target, &protocol.FileInfo{
 			Type: symlinkType, SymlinkTarget: kind.MakeSymlink.Target, Mode: defaultModes[symlinkType],
-		})
+		}, 0)
 	case *protocol.Operation_Remove:
 		if err := target.checkExists(precondition.GetVersion()); err != nil {
 			return err
@@ -217,11 +217,11 @@ func (e *editor) closesTransaction(transaction uint64) bool {
 }
 
 // writeContent gives target the content of source. An existing file keeps its inode, history and attributes.
-func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo) error {
+func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo, sharedBytes uint64) error {
 	if !areFiles(source, target.file) {
 		return e.replaceEntry(target, e.newInode(source))
 	}
-	e.addVersion(target.file, target.String(), source.Root)
+	e.addVersion(target.file, target.String(), source.Root, sharedBytes)
 	target.file.IsContended = source.IsContended
 	return nil
 }
@@ -236,7 +236,7 @@ func (e *editor) cloneFile(
 	if source.Type == directoryType {
 		return errcode.IsDirectory.Errorf("%q is a directory: clone it recursively", sourcePath)
 	}
-	return e.writeContent(target, source)
+	return e.writeContent(target, source, 0)
 }
 
 func (e *editor) renameEntry(
@@ -255,7 +255,7 @@ func (e *editor) renameEntry(
 	e.updateAncestors(source, getUsage(e.tx, moved), usage{})
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
-		e.addVersion(target.file, target.String(), moved.Root)
+		e.addVersion(target.file, target.String(), moved.Root, 0)
 		target.file.Mode = moved.Mode
 		target.file.ModifiedTime = moved.ModifiedTime
 		e.setExtendedAttributes(target.file, moved.ExtendedAttributes)

@@ -41,12 +41,26 @@ func scanPastDirectory(
 	reader state.Reader, directory uint64, firstName string, revision uint64,
 ) iter.Seq2[string, *protocol.FileInfo] {
 	return func(yield func(string, *protocol.FileInfo) bool) {
+		for name, pair := range scanEntryHistory(reader, directory, firstName, revision) {
+			if !yield(name, pair.first) {
+				return
+			}
+		}
+	}
+}
+
+// scanEntryHistory is scanPastDirectory that pairs each result with the current entry. The two are one pointer if the
+// entry has not changed.
+func scanEntryHistory(
+	reader state.Reader, directory uint64, firstName string, revision uint64,
+) iter.Seq2[string, entryPair] {
+	return func(yield func(string, entryPair) bool) {
 		for name, pair := range scanEntryPairs(
 			scanEndedEntries(reader, directory, firstName, revision), scanDirectory(reader, directory, firstName)) {
 			if pair.second != nil && pair.second.StartRevision <= revision {
 				pair.first = pair.second
 			}
-			if !yield(name, pair.first) {
+			if !yield(name, pair) {
 				return
 			}
 		}

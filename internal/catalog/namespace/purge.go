@@ -1,11 +1,16 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
+	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -16,40 +21,92 @@ import (
 // The purge command retires versions early. It flags them, which closes them to new readers, and releaseQueue takes
 // them over from their records and tasks. Past entries and the change log stay.
 
+// purgeTotalsRetention is how long a run's totals are kept after its first page.
+const purgeTotalsRetention = 7 * 24 * time.Hour
+
 // Purge retires the versions of the files in one page of ListVersions, except for those that are live.
 func (s *Service) Purge(ctx context.Context, request *protocol.PurgeRequest) (*protocol.PurgeResponse, error) {
 	var items []*catalogpb.RetireVersions_Item
+	var holders []uint64
 	page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		if err := state.GetLevel(reader).Require(feature.Level3, "purging a path"); err != nil {
 			return nil, err
 		}
 		walk := versionWalk{history: newPeerHistory(ctx, reader)}
 		walk.observeFile = func(entry *storedEntry) { items = append(items, listRetainedVersions(reader, entry)...) }
-		return walk.readPage(&protocol.ListRequest{Path: request.Path, PageToken: request.PageToken})
+		page, err := walk.readPage(&protocol.ListRequest{Path: request.Path, PageToken: request.PageToken})
+		if errors.Is(err, errcode.NotFound) && purgeTotals.Has(reader, state.NewKey(request.Run)) {
+			return &protocol.ListResponse{}, nil // An earlier attempt has unlinked the deleted file.
+		}
+		holders = listVersionHolders(reader, items)
+		return page, err
 	})
 	if err != nil {
 		return nil, err
 	}
 	var commands []*catalogpb.RetireVersions
 	for batch := range slices.Chunk(items, taskBatchRowCount) {
-		commands = append(commands, &catalogpb.RetireVersions{Items: batch})
+		commands = append(commands, &catalogpb.RetireVersions{Items: batch, Holders: holders})
+		holders = nil
 	}
-	total := &protocol.PurgeResponse{}
+	response, last := &protocol.PurgeResponse{}, &catalogpb.RetireVersions{}
 	if _, size := binary.Uvarint(page.NextPageToken); size > 0 {
 		// The token's version may be retired now, so the next page starts at the newest version of its path.
-		total.NextPageToken = append(binary.AppendUvarint(nil, 0), page.NextPageToken[size:]...)
+		response.NextPageToken = append(binary.AppendUvarint(nil, 0), page.NextPageToken[size:]...)
 	} else {
-		commands = append(commands, &catalogpb.RetireVersions{PurgedPath: cleanPath(request.Path)})
+		last.PurgedPath = cleanPath(request.Path)
 	}
+	if last.PurgedPath != "" || len(commands) == 0 {
+		commands = append(commands, last)
+	}
+	var totals *catalogpb.PurgeTotals
 	for _, command := range commands {
-		retired, err := retireVersionsCommand.Propose(ctx, s.options.Database, command)
-		if err != nil {
+		command.Run = request.Run
+		if totals, err = retireVersionsCommand.Propose(ctx, s.options.Database, command); err != nil {
 			return nil, err
 		}
-		total.VersionCount += retired.VersionCount
-		total.LogicalBytes = addSaturated(total.LogicalBytes, retired.LogicalBytes)
 	}
-	return total, nil
+	response.VersionCount, response.LogicalBytes = totals.VersionCount, totals.LogicalBytes
+	if len(response.NextPageToken) > 0 {
+		return response, nil
+	}
+	return response, s.readLocal(func(reader state.Reader) {
+		for _, id := range totals.Holders {
+			if row := snapshots.Get(reader, state.NewKey(id)); row != nil && !row.IsRemoved {
+				response.Holders = append(response.Holders, describeSnapshot(id, findSnapshotPath(reader, row.Directory), row))
+			}
+		}
+	})
+}
+
+// listVersionHolders returns the sorted IDs of all snapshots that contain any of items.
+func listVersionHolders(reader state.Reader, items []*catalogpb.RetireVersions_Item) (ids []uint64) {
+	search := newHolderSearch(reader)
+	if search == nil {
+		return nil
+	}
+	// Most versions of a directory are in the same range of its snapshots, so each range is added once.
+	isAdded := map[[2]uint64]bool{}
+	addRange := func(holders []uint64) {
+		if len(holders) == 0 {
+			return
+		}
+		if bounds := [2]uint64{holders[0], holders[len(holders)-1]}; !isAdded[bounds] {
+			isAdded[bounds], ids = true, append(ids, holders...)
+		}
+	}
+	for _, item := range items {
+		version := versions.Get(reader, state.NewKey(item.Version))
+		row := newHeldVersionRow(reader, item.Version, version, cmp.Or(version.EndRevision, item.DeletedRevision))
+		for !search.isExcluded(row) {
+			row.ExcludedRevision = search.walkAncestors(row, func(_ uint64, directory *searchedDirectory, start uint64) bool {
+				addRange(selectSnapshots(directory.snapshots.GetByWriters(), start, row.ExcludedRevision))
+				addRange(selectSnapshots(directory.snapshots.GetByReaders(), start, row.ExcludedRevision))
+				return true
+			})
+		}
+	}
+	return slices.Compact(slices.Sorted(slices.Values(ids)))
 }
 
 // listRetainedVersions returns those of a file, oldest first. If only some are retired, a later scan finds the others.
@@ -73,14 +130,23 @@ func listRetainedVersions(reader state.Reader, entry *storedEntry) (items []*cat
 	}
 }
 
-func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*protocol.PurgeResponse, error) {
-	writer, retired := newEntryWriter(tx, nil), &protocol.PurgeResponse{}
+func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*catalogpb.PurgeTotals, error) {
+	writer, totalsKey := newEntryWriter(tx, nil), state.NewKey(command.Run)
+	retired := purgeTotals.Get(tx, totalsKey)
+	if retired == nil {
+		retired = &catalogpb.PurgeTotals{}
+		expiryQueue.push(tx, GetEpoch(tx)+GetSettings(tx).CountEpochs(purgeTotalsRetention), lastID.Increment(tx),
+			&catalogpb.Task{Kind: catalogpb.Task_DELETE_PURGE_TOTALS, Key: totalsKey})
+	}
+	retired.Holders = slices.Compact(slices.Sorted(slices.Values(append(retired.Holders, command.Holders...))))
+	refunds := earlyRefunds{}
 	for _, item := range command.Items {
 		key := state.NewKey(item.Version)
 		row := versions.Get(tx, key)
 		if row == nil || row.IsRetiredEarly || row.IsHeld {
 			continue
 		}
+		displacingRevision := cmp.Or(row.EndRevision, item.DeletedRevision)
 		if row.SupersededEpoch == 0 {
 			if !unlinkDeletedFile(&writer, item) {
 				continue
@@ -92,9 +158,12 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*prot
 		versions.Put(tx, key, row)
 		// The version counts as retired from the start of the next epoch (R4).
 		releaseQueue.push(tx, GetEpoch(tx)+1, item.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_RETIRED_VERSION})
-		retired.VersionCount++
-		retired.LogicalBytes = addSaturated(retired.LogicalBytes, getRoot(tx, row.Family, item.Version).Size)
+		size, displacedBytes := measureDisplacedBytes(tx, item.Version, row)
+		retired.VersionCount, retired.LogicalBytes = retired.VersionCount+1, addSaturated(retired.LogicalBytes, size)
+		refunds.addVersion(tx, displacingRevision, row.Path, displacedBytes)
 	}
+	refunds.lowerSums(tx)
+	purgeTotals.Put(tx, totalsKey, retired)
 	writer.storeRecord()
 	if command.PurgedPath != "" {
 		resetTurnover(tx, command.PurgedPath)
@@ -136,6 +205,40 @@ func resetTurnover(tx *state.Tx, path string) {
 	for key, row := range quotaTurnover.ScanPrefix(tx, newQuotaKey(strings.TrimSuffix(path, "/"))) {
 		if limits.ContainsPath(path, key.Text(0)) {
 			quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{ResetRevision: tx.Revision(), SnapshotBytes: row.SnapshotBytes})
+		}
+	}
+}
+
+// earlyRefunds has the displaced bytes of retired versions, by the revision that displaced them and by quota.
+type earlyRefunds map[uint64]map[string]uint64
+
+func (r earlyRefunds) addVersion(reader state.Reader, revision uint64, path string, displacedBytes uint64) {
+	for _, quotaPath := range listCoveringQuotaPaths(reader, path) {
+		if r[revision] == nil {
+			r[revision] = map[string]uint64{}
+		}
+		r[revision][quotaPath] = addSaturated(r[revision][quotaPath], displacedBytes)
+	}
+}
+
+// lowerSums takes the bytes out of the quotas' sums and out of the records that have added them, so that no record
+// returns more than it has added, or returns it twice.
+func (r earlyRefunds) lowerSums(tx *state.Tx) {
+	for _, revision := range slices.Sorted(maps.Keys(r)) {
+		for key, tasks := range changeTasks.ScanPrefix(tx, state.NewKey(revision)) {
+			if len(tasks.Turnover) == 0 {
+				continue
+			}
+			for _, record := range changeRecords.Scan(tx, key, key.AppendText("\x00")) {
+				for _, charge := range record.Turnover {
+					refund := &catalogpb.QuotaTurnover{
+						Path: charge.Path, DisplacedBytes: min(charge.DisplacedBytes, r[revision][charge.Path]),
+					}
+					charge.DisplacedBytes -= refund.DisplacedBytes
+					refundTurnover(tx, refund, revision)
+				}
+				changeRecords.Put(tx, key, record)
+			}
 		}
 	}
 }

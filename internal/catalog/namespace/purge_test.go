@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,12 +13,16 @@ import (
 
 // purgePath returns the number of retired versions.
 func (c *client) purgePath(path string) (versionCount int) {
-	for request := (&protocol.PurgeRequest{Path: path}); ; {
+	return c.continuePurge(&protocol.PurgeRequest{Path: path, Run: c.newAttempt().Transaction})
+}
+
+// continuePurge returns the count of request's whole run.
+func (c *client) continuePurge(request *protocol.PurgeRequest) (versionCount int) {
+	for {
 		page, err := c.Purge(c.ctx, request)
 		require.NoError(c.t, err)
-		versionCount += int(page.VersionCount)
 		if request.PageToken = page.NextPageToken; len(request.PageToken) == 0 {
-			return versionCount
+			return int(page.VersionCount)
 		}
 	}
 }
@@ -84,9 +89,10 @@ func TestPurgeSpansPagesAndResumesAfterAFailure(t *testing.T) {
 		}
 		return nil
 	}
-	_, err := alice.Purge(alice.ctx, &protocol.PurgeRequest{Path: "/d"})
+	request := &protocol.PurgeRequest{Path: "/d", Run: 1}
+	_, err := alice.Purge(alice.ctx, request)
 	require.ErrorIs(t, err, errcode.NotLeader)
-	require.Equal(t, 2*count-taskBatchRowCount, alice.purgePath("/d"))
+	require.Equal(t, 2*count, alice.continuePurge(request), "the count of the failed attempt is lost")
 	alice.advanceEpochs(3, alice)
 	require.Zero(t, countRows(alice.fixture, versionRoots))
 	alice.requireNoLeak()
@@ -103,5 +109,32 @@ func TestPurgeResetsTheRetainedBytesOfAQuota(t *testing.T) {
 	alice.requireCommit(withForce(newCreate("/home/a", 500)))
 	alice.advanceEpochs(purgeEpochs-retentionEpochs, alice)
 	require.EqualValues(t, 500, alice.getRetainedBytes(), "the purged commits were subtracted twice")
+	alice.requireNoLeak()
+}
+
+func TestRepeatedPurgeOfADeletedFileKeepsItsCount(t *testing.T) {
+	alice := newFixture(t, "epoch_interval=1h", "lease_ttl=4h").newClient("alice")
+	alice.requireCommit(newCreate("/a", 1), newRemove("/a", false))
+	for range 2 {
+		require.Equal(t, 1, alice.continuePurge(&protocol.PurgeRequest{Path: "/a", Run: 1}))
+	}
+	alice.advanceEpochs(int(purgeTotalsRetention/time.Hour)+1, alice)
+	require.Zero(t, countRows(alice.fixture, purgeTotals))
+}
+
+func TestPurgeOfAPartOfAQuotaLowersItsRetainedBytes(t *testing.T) {
+	alice := newQuotaClient(t, feature.Level3)
+	for _, directory := range []string{"/home/purged", "/home/kept"} {
+		alice.requireCommit(newCreate(directory+"/a", 100), newCreate(directory+"/d/deleted", 30))
+		file := alice.requireCommit(withForce(newCreate(directory+"/a", 200)))
+		alice.requireCommit(withUploadedBytes(7, newPatch(file.Path, file, 200)), newRemove(directory+"/d", true))
+	}
+	require.EqualValues(t, 2*137, alice.getRetainedBytes())
+	require.Equal(t, 3, alice.purgePath("/home/purged"))
+	require.EqualValues(t, 137, alice.getRetainedBytes())
+	alice.advanceEpochs(retentionEpochs, alice)
+	alice.requireCommit(withForce(newCreate("/home/kept/a", 1)))
+	alice.advanceEpochs(purgeEpochs-retentionEpochs, alice)
+	require.EqualValues(t, 200, alice.getRetainedBytes(), "the purged versions were subtracted twice")
 	alice.requireNoLeak()
 }

@@ -164,9 +164,14 @@ func (a *affectedQuotas) checkUsage(reader state.Reader) error {
 
 // checkAddition requires that the quotas which cover a path have room for added.
 func checkAddition(reader state.Reader, names []string, added usage) error {
+	return checkReplacement(reader, names, usage{}, added)
+}
+
+// checkReplacement is checkAddition for a path whose entry has the usage removed.
+func checkReplacement(reader state.Reader, names []string, removed, added usage) error {
 	for quota := range scanCoveringQuotas(reader, names) {
 		initial := measureQuotaUsage(reader, quota)
-		if err := checkQuota(reader, quota, initial, initial.replacePart(usage{}, added)); err != nil {
+		if err := checkQuota(reader, quota, initial, initial.replacePart(removed, added)); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ func checkRetainedBytes(reader state.Reader, quota *protocol.Quota) error {
 	current := GetSettings(reader)
 	return errcode.QuotaExceeded.Errorf("%q retains %s of replaced and deleted versions, more than "+
 		"retained_quota_factor=%d times its quota of %s: it accepts new data again as they pass retention=%s, or "+
-		"after an administrator purges that whole path. Snapshots hold %s of them",
+		"after an administrator purges them. Snapshots hold %s of them",
 		quota.Path, units.FormatSize(int64(retainedBytes)), current.RetainedQuotaFactor,
 		units.FormatSize(int64(quota.GetLimitBytes())), units.FormatDuration(current.Retention),
 		units.FormatSize(int64(quotaTurnover.Get(reader, newQuotaKey(quota.Path)).GetSnapshotBytes())))
@@ -65,6 +65,14 @@ func checkKeptBytes(reader state.Reader, quota *protocol.Quota) error {
 			quota.Path, units.FormatSize(int64(keptBytes)), units.FormatSize(int64(limit)))
 	}
 	return nil
+}
+
+// measureSharedBytes returns what write is known to keep of the version that it supersedes.
+func measureSharedBytes(write *protocol.WriteFile, previousVersion uint64) uint64 {
+	if write.UploadedBytes == nil || write.BaseVersion != previousVersion {
+		return 0
+	}
+	return write.Root.Size - min(write.Root.Size, *write.UploadedBytes)
 }
 
 // operationEffect describes an operation that has succeeded.
@@ -91,9 +99,7 @@ func (e *editor) chargeTurnover(effect operationEffect) {
 		if arrivedBytes = size; kind.Write.UploadedBytes != nil {
 			arrivedBytes = min(size, *kind.Write.UploadedBytes)
 		}
-		if kind.Write.BaseVersion == effect.previousVersion {
-			displacedBytes -= min(displacedBytes, size-arrivedBytes)
-		}
+		displacedBytes -= min(displacedBytes, measureSharedBytes(kind.Write, effect.previousVersion))
 	case *protocol.Operation_Rename:
 		arrivedBytes, sourcePath = effect.added.getBytes(), cleanPath(kind.Rename.SourcePath)
 	case *protocol.Operation_Remove:

@@ -95,6 +95,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListChangeKeys, s.ListChangeKeys)
 	rpc.Handle(mux, protocol.ReadChangeFeeds, s.ReadChangeFeeds)
 	rpc.Handle(mux, protocol.Purge, s.Purge)
+	s.registerSnapshotHandlers(mux)
 	rpc.Handle(mux, protocol.Commit, s.Commit)
 	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)
 	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)

@@ -3,11 +3,13 @@ package namespace
 import (
 	"cmp"
 	"context"
+	"iter"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -39,6 +41,13 @@ func (s *Service) CloneDirectory(
 ) (*protocol.CommitResult, error) {
 	if err := validatePaths(request.SourcePath, request.Path); err != nil {
 		return nil, err
+	}
+	if request.View != nil {
+		if err := s.requireLevel3(ctx, "a clone of the past"); err != nil {
+			return nil, err
+		}
+	} else if request.ReplacesDirectory {
+		return nil, errcode.InvalidArgument.Errorf("replaces_directory requires a view")
 	}
 	caller := s.newCaller(ctx)
 	key := newCloneKey(caller.User, request.Attempt)
@@ -74,13 +83,17 @@ func (s *Service) runDirectoryClone(
 			finish.Refusal = newPathRefusal(reader, request.Path, err)
 			return nil
 		}
-		finish.Source, finish.Usage = source, directoryUsage.Get(reader, state.NewKey(source.Inode))
+		finish.Source, finish.Usage = source.root, source.getUsage(source.root.Inode)
 		finish.LogicalBytes = finish.Usage.GetLogicalBytes()
 		copier := &treeCopier{database: database, batch: &catalogpb.ExtendDirectoryClone{Caller: caller, Inode: begun.Inode}}
-		return copier.copyTree(ctx, reader, source.Inode, measurePath(target.names))
+		return copier.copyTree(ctx, source, measurePath(target.names))
 	})
+	if err == nil && finish.Refusal == nil && request.ReplacesDirectory {
+		err = database.Read(ctx, func(reader state.Reader) error { return checkTreeUnlocked(reader, request.Path) })
+	}
 	code := errcode.Classify(err)
-	if code == errcode.Aborted || code == errcode.LimitExceeded || code == errcode.QuotaExceeded {
+	if code == errcode.Aborted || code == errcode.LimitExceeded || code == errcode.QuotaExceeded ||
+		code == errcode.Locked {
 		finish.Refusal = newRefusal(err)
 	} else if err != nil {
 		return nil, err
@@ -89,25 +102,57 @@ func (s *Service) runDirectoryClone(
 	return finishCloneCommand.Propose(ctx, database, finish)
 }
 
+// cloneSource is the tree that a clone copies.
+type cloneSource struct {
+	root *protocol.FileInfo
+	// scanDirectory yields nil for names that the directory does not have.
+	scanDirectory func(directory uint64) iter.Seq2[string, *protocol.FileInfo]
+	getUsage      func(directory uint64) *catalogpb.Usage
+}
+
 // findCloneSource also checks the destination, so that a clone which cannot be linked fails before it copies.
 func findCloneSource(
 	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
-) (*protocol.FileInfo, *resolvedPath, error) {
+) (*cloneSource, *resolvedPath, error) {
 	request, err := authorizeDirectoryClone(reader, caller, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	source, err := resolveDirectory(reader, loadCallerPermissions(reader, caller), request.SourcePath)
+	loadSource := loadCurrentSource
+	if request.View != nil {
+		loadSource = loadPastSource
+	}
+	source, err := loadSource(reader, loadCallerPermissions(reader, caller), request)
 	if err != nil {
 		return nil, nil, err
 	}
-	target, err := resolvePath(reader, request.Path)
+	target, err := resolveCloneTarget(reader, request)
+	if err == nil && request.ReplacesDirectory {
+		err = checkTreeUnlocked(reader, request.Path)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	added := getUsage(reader, source.file)
-	return source.file, target, cmp.Or(target.checkPrecondition(nil), checkAddition(reader, target.names, added),
+	added := decodeUsage(source.getUsage(source.root.Inode))
+	added.metadataBytes += measureMetadata(source.root)
+	return source, target, cmp.Or(checkReplacement(reader, target.names, getUsage(reader, target.file), added),
 		checkUserMetadata(reader, caller.User, getUserUsage(reader, caller.User).MetadataBytes+added.metadataBytes))
+}
+
+func loadCurrentSource(
+	reader state.Reader, permissions access.Permissions, request *protocol.CloneDirectoryRequest,
+) (*cloneSource, error) {
+	source, err := resolveDirectory(reader, permissions, request.SourcePath)
+	if err != nil {
+		return nil, err
+	}
+	return &cloneSource{
+		root: source.file,
+		scanDirectory: func(directory uint64) iter.Seq2[string, *protocol.FileInfo] {
+			return scanDirectory(reader, directory, "")
+		},
+		getUsage: func(directory uint64) *catalogpb.Usage { return directoryUsage.Get(reader, state.NewKey(directory)) },
+	}, nil
 }
 
 // treeCopier fills a detached directory breadth first, so that one batch spans many small directories.
@@ -127,19 +172,22 @@ type directoryPair struct {
 	extent pathExtent
 }
 
-func (c *treeCopier) copyTree(ctx context.Context, reader state.Reader, sourceInode uint64, extent pathExtent) error {
-	c.pending = []directoryPair{{source: sourceInode, destination: c.batch.Inode, extent: extent}}
+func (c *treeCopier) copyTree(ctx context.Context, source *cloneSource, extent pathExtent) error {
+	c.pending = []directoryPair{{source: source.root.Inode, destination: c.batch.Inode, extent: extent}}
 	for len(c.pending) > 0 {
 		directory := c.pending[0]
 		c.pending = c.pending[1:]
-		for name, file := range scanDirectory(reader, directory.source, "") {
+		for name, file := range source.scanDirectory(directory.source) {
+			if file == nil {
+				continue
+			}
 			entry := &catalogpb.ClonedEntry{Parent: directory.destination, Name: name, Source: file}
 			extent := directory.extent.addNames(name)
 			if err := extent.checkLimits(); err != nil {
 				return err
 			}
 			if file.Type == directoryType {
-				entry.Usage = directoryUsage.Get(reader, state.NewKey(file.Inode))
+				entry.Usage = source.getUsage(file.Inode)
 				entry.LogicalBytes = entry.Usage.GetLogicalBytes()
 			}
 			c.batchExtents = append(c.batchExtents, extent)

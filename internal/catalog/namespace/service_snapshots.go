@@ -24,6 +24,9 @@ func (s *Service) registerSnapshotHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.RemoveSnapshot, s.RemoveSnapshot)
 	rpc.Handle(mux, protocol.ListSnapshots, s.ListSnapshots)
 	rpc.Handle(mux, protocol.OpenView, s.OpenView)
+	rpc.Handle(mux, protocol.DiffTrees, s.DiffTrees)
+	rpc.Handle(mux, protocol.ScheduleSnapshots, s.ScheduleSnapshots)
+	rpc.Handle(mux, protocol.ListSnapshotSchedules, s.ListSnapshotSchedules)
 }
 
 func checkSnapshotDuration(name string, nanoseconds int64) error {
@@ -38,10 +41,18 @@ func (s *Service) checkSnapshotRequest(ctx context.Context, attempt *protocol.At
 	if attempt == nil {
 		return errcode.InvalidArgument.Errorf("a change of snapshots has no attempt")
 	}
-	if err := cmp.Or(requestErrors...); err != nil || s.options.Database.GetLocalLevel() >= feature.Level3 {
+	if err := cmp.Or(requestErrors...); err != nil {
 		return err
 	}
-	return s.options.Database.RequireLevel(ctx, feature.Level3, "a snapshot")
+	return s.requireLevel3(ctx, "a snapshot")
+}
+
+// requireLevel3 needs no read barrier once this replica has that level.
+func (s *Service) requireLevel3(ctx context.Context, subject string) error {
+	if s.options.Database.GetLocalLevel() >= feature.Level3 {
+		return nil
+	}
+	return s.options.Database.RequireLevel(ctx, feature.Level3, subject)
 }
 
 // CreateSnapshot takes a snapshot of a directory, in constant time.

@@ -2,10 +2,15 @@ package namespace
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -19,7 +24,7 @@ func (f *fixture) requireNoSnapshotRows() {
 	require.Zero(f.t, countRows(f, snapshotSummary))
 	require.Zero(f.t, countRows(f, heldRows))
 	require.Zero(f.t, countRows(f, heldVersions))
-	require.Zero(f.t, countRows(f, expiryQueue.tasks))
+	require.Equal(f.t, countRows(f, purgeTotals), countRows(f, expiryQueue.tasks))
 }
 
 // tryCreateSnapshot returns the snapshot's ID, or the refusal.
@@ -81,4 +86,28 @@ func (f *fixture) readView(ctx context.Context, view *protocol.View, directory s
 			return tree
 		}
 	}
+}
+
+// readDiff compares root in view with root now, from token on.
+func (c *client) readDiff(
+	view *protocol.View, root string, token []byte, bounds diffBounds,
+) (differences []*protocol.Difference) {
+	for request := (&protocol.DiffTreesRequest{View: view, OldPath: root, Path: root, PageToken: token}); ; {
+		page := query(c.fixture, func(reader state.Reader) *protocol.DifferencePage {
+			page, err := readDiffPage(reader, access.LoadPermissions(reader, rpc.GetPeer(c.ctx)), request, bounds)
+			require.NoError(c.t, err)
+			return page
+		})
+		differences, request.PageToken = append(differences, page.Differences...), page.NextPageToken
+		if len(request.PageToken) == 0 {
+			return differences
+		}
+	}
+}
+
+func formatDifferences(differences []*protocol.Difference) (lines []string) {
+	for _, difference := range differences {
+		lines = append(lines, strings.TrimSpace(fmt.Sprint(difference.Kind, " ", difference.Path, " ", difference.OldPath)))
+	}
+	return lines
 }

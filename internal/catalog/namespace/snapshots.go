@@ -33,6 +33,8 @@ var (
 func registerSnapshotCommands(machine *state.Machine) {
 	createSnapshotCommand.Register(machine, applyCreateSnapshot)
 	removeSnapshotCommand.Register(machine, applyRemoveSnapshot)
+	scheduleCommand.Register(machine, applyScheduleSnapshots)
+	runSchedulesCommand.Register(machine, applyRunSchedules)
 }
 
 // decideSnapshotAttempt is decideAttempt for a change of snapshots, which returns one file or a refusal.

@@ -49,7 +49,10 @@ var (
 	snapshotNames       = state.NewTable[catalogpb.SnapshotReference](214) // directory inode, name
 	heldRows            = state.NewTable[catalogpb.HeldRow](215)           // snapshot, a new ID
 	heldVersions        = state.NewTable[catalogpb.HeldVersion](216)       // see newHeldVersionKey
+	snapshotSchedules   = state.NewTable[catalogpb.ScheduleRow](217)       // path
+	scheduleKeys        = state.NewTable[protocol.Empty](217)              // a view that is cheaper to decode
 	snapshotSummary     = state.NewTable[catalogpb.SnapshotSummary](219)   // none
+	purgeTotals         = state.NewTable[catalogpb.PurgeTotals](250)       // run
 )
 
 // The queues. Each comment gives the key.
@@ -60,7 +63,7 @@ var (
 	dirtyQueue = newQueue(23) // cycle, family
 
 	releaseQueue = newQueue(209) // epoch that every lease must have observed; version, snapshot or a new ID
-	expiryQueue  = newQueue(218) // last epoch of the snapshot, snapshot
+	expiryQueue  = newQueue(218) // last epoch of a snapshot or of purge totals, snapshot or a new ID
 )
 
 // The counters.

@@ -101,6 +101,8 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		b.purgeTrashEntry(position, task.Key)
 	case catalogpb.Task_PURGE_DIRECTORY:
 		return b.purgeDirectory(position, task)
+	case catalogpb.Task_DELETE_PURGE_TOTALS:
+		purgeTotals.Delete(b.tx, task.Key)
 	case catalogpb.Task_EXPIRE_SNAPSHOT:
 		removeSnapshot(b.tx, subject)
 	case catalogpb.Task_RELEASE_SNAPSHOT:
@@ -178,7 +180,7 @@ func (b *taskBatch) purgeDirectory(deletedEpoch uint64, task *catalogpb.Task) bo
 // purgeInode purges an inode whose entry is gone. Its superseded versions and its children in the trash have tasks of
 // their own.
 func (b *taskBatch) purgeInode(file *protocol.FileInfo, deleted deletion) {
-	if deleted.revision != 0 {
+	if b.holders != nil {
 		b.keepDeletedLocation(file.Inode, deleted.revision)
 	}
 	locations.Delete(b.tx, state.NewKey(file.Inode))

@@ -148,12 +148,16 @@ func (v *pastView) isPathListable(entryPath string, isDirectory bool) bool {
 
 // isListable reports whether the caller may read file, or whether it is a directory above something that they may read.
 func (v *pastView) isListable(entryPath string, file *protocol.FileInfo) bool {
-	isDirectory := file.Type == directoryType
-	if isListable := v.isPathListable(entryPath, isDirectory); !isListable || v.currentPaths == nil {
+	return v.hasGrants(entryPath, file, file.Type == directoryType)
+}
+
+// hasGrants requires a read grant for file itself, unless acceptsAncestor is set and one below it suffices.
+func (v *pastView) hasGrants(entryPath string, file *protocol.FileInfo, acceptsAncestor bool) bool {
+	if isListable := v.isPathListable(entryPath, acceptsAncestor); !isListable || v.currentPaths == nil {
 		return isListable
 	}
 	current := v.currentPaths.findPath(file.Inode)
-	return current != "" && v.permissions.IsListable(current, isDirectory)
+	return current != "" && v.permissions.IsListable(current, acceptsAncestor)
 }
 
 func (v *pastView) newGrantError(entryPath string) error {

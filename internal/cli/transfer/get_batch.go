@@ -47,7 +47,7 @@ func (c *Copier) downloadBatch(ctx context.Context, plan *listing, batch []*entr
 
 // downloadFile adds the current version of file to partials, unless the local file has its content.
 func (c *Copier) downloadFile(ctx context.Context, file *entry, partials *partialSet) error {
-	reader, err := c.client.Open(ctx, file.Info.Path)
+	reader, err := c.Source.Open(ctx, file.Info.Path)
 	if err != nil {
 		return err
 	}

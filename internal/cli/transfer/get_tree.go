@@ -51,7 +51,7 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 }
 
 func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoot string) error {
-	rootInfo, err := c.client.Stat(ctx, root)
+	rootInfo, err := c.Source.Stat(ctx, root)
 	if err != nil {
 		return err
 	}
@@ -84,7 +84,7 @@ func (c *Copier) listStoredTree(ctx context.Context, plan *listing, root *entry)
 	if err := plan.preorder.appendEntry(root); err != nil {
 		return err
 	}
-	for info, err := range c.client.ReadDir(ctx, root.Info.Path) {
+	for info, err := range c.Source.ReadDir(ctx, root.Info.Path) {
 		if err != nil {
 			return cmp.Or(plan.recordFailure(root.LocalPath, markUnreadable(err)), plan.postorder.appendEntry(root))
 		}

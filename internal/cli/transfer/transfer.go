@@ -32,6 +32,8 @@ type Progress interface {
 // Copier transfers files through one client.
 type Copier struct {
 	TreeOptions
+	// Source is what GetTree reads. It is the client unless the caller replaces it by one of its views.
+	Source   cowstore.Tree
 	client   *cowstore.Client
 	progress Progress
 	memory   *semaphore.Weighted
@@ -39,7 +41,7 @@ type Copier struct {
 
 // NewCopier returns a Copier that reports to progress.
 func NewCopier(client *cowstore.Client, progress Progress) *Copier {
-	return &Copier{client: client, progress: progress, memory: semaphore.NewWeighted(memoryBudget)}
+	return &Copier{Source: client, client: client, progress: progress, memory: semaphore.NewWeighted(memoryBudget)}
 }
 
 // beginTreeTransfer contacts the catalog, so that an unreachable cluster is reported after the ordinary timeout. Calls

@@ -35,6 +35,14 @@ var (
 
 		ReadDirectories.Descriptor: ForwardIdempotent,
 
+		OpenView.Descriptor:              ForwardIdempotent,
+		DiffTrees.Descriptor:             ForwardIdempotent,
+		ListSnapshots.Descriptor:         ForwardIdempotent,
+		ListSnapshotSchedules.Descriptor: ForwardIdempotent,
+		CreateSnapshot.Descriptor:        ForwardMutation,
+		RemoveSnapshot.Descriptor:        ForwardMutation,
+		ScheduleSnapshots.Descriptor:     ForwardMutation,
+
 		Commit.Descriptor:             ForwardMutation,
 		Merge.Descriptor:              ForwardMutation,
 		CloneDirectory.Descriptor:     ForwardMutation,

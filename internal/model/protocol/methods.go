@@ -103,6 +103,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
 		AuthorizeUpload.Descriptor, ReadDirectories.Descriptor,
+		ListSnapshots.Descriptor, ListSnapshotSchedules.Descriptor, OpenView.Descriptor, DiffTrees.Descriptor,
 		ListChanges.Descriptor, WatchChanges.Descriptor, ListChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
 		return true
 	}

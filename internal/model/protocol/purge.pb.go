@@ -23,9 +23,11 @@ const (
 
 // PurgeRequest ends the retention of one page of the earlier and deleted versions at and below path.
 type PurgeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	PageToken     []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	PageToken []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// A random number that the pages of one run share.
+	Run           uint64 `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,6 +76,14 @@ func (x *PurgeRequest) GetPageToken() []byte {
 	return nil
 }
 
+func (x *PurgeRequest) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+// PurgeResponse has the totals of the run so far.
 type PurgeResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	VersionCount uint64                 `protobuf:"varint,1,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
@@ -81,6 +91,8 @@ type PurgeResponse struct {
 	LogicalBytes uint64 `protobuf:"varint,2,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	// Empty on the last page.
 	NextPageToken []byte `protobuf:"bytes,3,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
+	// On the last page: snapshots that contain some of the retired versions.
+	Holders       []*Snapshot `protobuf:"bytes,4,rep,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -136,19 +148,28 @@ func (x *PurgeResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+func (x *PurgeResponse) GetHolders() []*Snapshot {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 var File_internal_model_protocol_purge_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_purge_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/purge.proto\x12\bcowstore\"A\n" +
+	"#internal/model/protocol/purge.proto\x12\bcowstore\x1a'internal/model/protocol/snapshots.proto\"S\n" +
 	"\fPurgeRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"\x81\x01\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\"\xaf\x01\n" +
 	"\rPurgeResponse\x12#\n" +
 	"\rversion_count\x18\x01 \x01(\x04R\fversionCount\x12#\n" +
 	"\rlogical_bytes\x18\x02 \x01(\x04R\flogicalBytes\x12&\n" +
-	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageTokenB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0fnext_page_token\x18\x03 \x01(\fR\rnextPageToken\x12,\n" +
+	"\aholders\x18\x04 \x03(\v2\x12.cowstore.SnapshotR\aholdersB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_purge_proto_rawDescOnce sync.Once
@@ -166,13 +187,15 @@ var file_internal_model_protocol_purge_proto_msgTypes = make([]protoimpl.Message
 var file_internal_model_protocol_purge_proto_goTypes = []any{
 	(*PurgeRequest)(nil),  // 0: cowstore.PurgeRequest
 	(*PurgeResponse)(nil), // 1: cowstore.PurgeResponse
+	(*Snapshot)(nil),      // 2: cowstore.Snapshot
 }
 var file_internal_model_protocol_purge_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	2, // 0: cowstore.PurgeResponse.holders:type_name -> cowstore.Snapshot
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_purge_proto_init() }
@@ -180,6 +203,7 @@ func file_internal_model_protocol_purge_proto_init() {
 	if File_internal_model_protocol_purge_proto != nil {
 		return
 	}
+	file_internal_model_protocol_snapshots_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -562,27 +562,29 @@ func (x *ScheduleSnapshotsRequest) GetSchedule() *SnapshotSchedule {
 	return nil
 }
 
-type SnapshotScheduleList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Schedules     []*SnapshotSchedule    `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+type SnapshotSchedulePage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Schedules []*SnapshotSchedule    `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	// Empty on the last page.
+	NextPageToken []byte `protobuf:"bytes,2,opt,name=next_page_token,json=nextPageToken,proto3" json:"next_page_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *SnapshotScheduleList) Reset() {
-	*x = SnapshotScheduleList{}
+func (x *SnapshotSchedulePage) Reset() {
+	*x = SnapshotSchedulePage{}
 	mi := &file_internal_model_protocol_snapshots_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *SnapshotScheduleList) String() string {
+func (x *SnapshotSchedulePage) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*SnapshotScheduleList) ProtoMessage() {}
+func (*SnapshotSchedulePage) ProtoMessage() {}
 
-func (x *SnapshotScheduleList) ProtoReflect() protoreflect.Message {
+func (x *SnapshotSchedulePage) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_model_protocol_snapshots_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -594,14 +596,21 @@ func (x *SnapshotScheduleList) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use SnapshotScheduleList.ProtoReflect.Descriptor instead.
-func (*SnapshotScheduleList) Descriptor() ([]byte, []int) {
+// Deprecated: Use SnapshotSchedulePage.ProtoReflect.Descriptor instead.
+func (*SnapshotSchedulePage) Descriptor() ([]byte, []int) {
 	return file_internal_model_protocol_snapshots_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *SnapshotScheduleList) GetSchedules() []*SnapshotSchedule {
+func (x *SnapshotSchedulePage) GetSchedules() []*SnapshotSchedule {
 	if x != nil {
 		return x.Schedules
+	}
+	return nil
+}
+
+func (x *SnapshotSchedulePage) GetNextPageToken() []byte {
+	if x != nil {
+		return x.NextPageToken
 	}
 	return nil
 }
@@ -794,11 +803,16 @@ func (x *DiffTreesRequest) GetPageToken() []byte {
 type Difference struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Difference_Kind        `protobuf:"varint,1,opt,name=kind,proto3,enum=cowstore.Difference_Kind" json:"kind,omitempty"`
-	// Below the request's path, also for a removed entry.
+	// In the current tree, or for a removed entry in the old one.
 	Path string `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
 	// The source of a rename.
-	OldPath       string   `protobuf:"bytes,3,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
-	Type          FileType `protobuf:"varint,4,opt,name=type,proto3,enum=cowstore.FileType" json:"type,omitempty"`
+	OldPath string   `protobuf:"bytes,3,opt,name=old_path,json=oldPath,proto3" json:"old_path,omitempty"`
+	Type    FileType `protobuf:"varint,4,opt,name=type,proto3,enum=cowstore.FileType" json:"type,omitempty"`
+	// For MODIFIED: the files have the same size and attributes, and were uploaded separately. Only their trees tell
+	// whether they differ. old_path is set.
+	MayBeIdentical bool `protobuf:"varint,5,opt,name=may_be_identical,json=mayBeIdentical,proto3" json:"may_be_identical,omitempty"`
+	// The entry of the old tree is a file whose content is not at path.
+	DropsContent  bool `protobuf:"varint,6,opt,name=drops_content,json=dropsContent,proto3" json:"drops_content,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -859,6 +873,20 @@ func (x *Difference) GetType() FileType {
 		return x.Type
 	}
 	return FileType_FILE_TYPE_FILE
+}
+
+func (x *Difference) GetMayBeIdentical() bool {
+	if x != nil {
+		return x.MayBeIdentical
+	}
+	return false
+}
+
+func (x *Difference) GetDropsContent() bool {
+	if x != nil {
+		return x.DropsContent
+	}
+	return false
 }
 
 type DifferencePage struct {
@@ -959,9 +987,10 @@ const file_internal_model_protocol_snapshots_proto_rawDesc = "" +
 	"last_error\x18\x05 \x01(\tR\tlastError\"\x7f\n" +
 	"\x18ScheduleSnapshotsRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x126\n" +
-	"\bschedule\x18\x02 \x01(\v2\x1a.cowstore.SnapshotScheduleR\bschedule\"P\n" +
-	"\x14SnapshotScheduleList\x128\n" +
-	"\tschedules\x18\x01 \x03(\v2\x1a.cowstore.SnapshotScheduleR\tschedules\"^\n" +
+	"\bschedule\x18\x02 \x01(\v2\x1a.cowstore.SnapshotScheduleR\bschedule\"x\n" +
+	"\x14SnapshotSchedulePage\x128\n" +
+	"\tschedules\x18\x01 \x03(\v2\x1a.cowstore.SnapshotScheduleR\tschedules\x12&\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"^\n" +
 	"\x0fOpenViewRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rsnapshot_name\x18\x02 \x01(\tR\fsnapshotName\x12\x12\n" +
@@ -974,13 +1003,15 @@ const file_internal_model_protocol_snapshots_proto_rawDesc = "" +
 	"\bold_path\x18\x02 \x01(\tR\aoldPath\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x04 \x01(\fR\tpageToken\"\xcd\x01\n" +
+	"page_token\x18\x04 \x01(\fR\tpageToken\"\x9c\x02\n" +
 	"\n" +
 	"Difference\x12-\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x19.cowstore.Difference.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
 	"\bold_path\x18\x03 \x01(\tR\aoldPath\x12&\n" +
-	"\x04type\x18\x04 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\"9\n" +
+	"\x04type\x18\x04 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12(\n" +
+	"\x10may_be_identical\x18\x05 \x01(\bR\x0emayBeIdentical\x12#\n" +
+	"\rdrops_content\x18\x06 \x01(\bR\fdropsContent\"9\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ADDED\x10\x00\x12\f\n" +
 	"\bMODIFIED\x10\x01\x12\v\n" +
@@ -1013,7 +1044,7 @@ var file_internal_model_protocol_snapshots_proto_goTypes = []any{
 	(*SnapshotPage)(nil),             // 5: cowstore.SnapshotPage
 	(*SnapshotSchedule)(nil),         // 6: cowstore.SnapshotSchedule
 	(*ScheduleSnapshotsRequest)(nil), // 7: cowstore.ScheduleSnapshotsRequest
-	(*SnapshotScheduleList)(nil),     // 8: cowstore.SnapshotScheduleList
+	(*SnapshotSchedulePage)(nil),     // 8: cowstore.SnapshotSchedulePage
 	(*OpenViewRequest)(nil),          // 9: cowstore.OpenViewRequest
 	(*OpenViewResponse)(nil),         // 10: cowstore.OpenViewResponse
 	(*DiffTreesRequest)(nil),         // 11: cowstore.DiffTreesRequest
@@ -1029,7 +1060,7 @@ var file_internal_model_protocol_snapshots_proto_depIdxs = []int32{
 	1,  // 2: cowstore.SnapshotPage.snapshots:type_name -> cowstore.Snapshot
 	14, // 3: cowstore.ScheduleSnapshotsRequest.attempt:type_name -> cowstore.Attempt
 	6,  // 4: cowstore.ScheduleSnapshotsRequest.schedule:type_name -> cowstore.SnapshotSchedule
-	6,  // 5: cowstore.SnapshotScheduleList.schedules:type_name -> cowstore.SnapshotSchedule
+	6,  // 5: cowstore.SnapshotSchedulePage.schedules:type_name -> cowstore.SnapshotSchedule
 	15, // 6: cowstore.OpenViewResponse.view:type_name -> cowstore.View
 	1,  // 7: cowstore.OpenViewResponse.snapshot:type_name -> cowstore.Snapshot
 	15, // 8: cowstore.DiffTreesRequest.view:type_name -> cowstore.View

@@ -556,7 +556,10 @@ type RetireVersions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Items []*RetireVersions_Item `protobuf:"bytes,1,rep,name=items,proto3" json:"items,omitempty"`
 	// If set, nothing is retained at or below this path any more.
-	PurgedPath    string `protobuf:"bytes,2,opt,name=purged_path,json=purgedPath,proto3" json:"purged_path,omitempty"`
+	PurgedPath string `protobuf:"bytes,2,opt,name=purged_path,json=purgedPath,proto3" json:"purged_path,omitempty"`
+	// The key of the PurgeTotals to add to, and snapshots that contain some of the run's versions.
+	Run           uint64   `protobuf:"fixed64,3,opt,name=run,proto3" json:"run,omitempty"`
+	Holders       []uint64 `protobuf:"varint,4,rep,packed,name=holders,proto3" json:"holders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +608,82 @@ func (x *RetireVersions) GetPurgedPath() string {
 	return ""
 }
 
+func (x *RetireVersions) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+func (x *RetireVersions) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+// PurgeTotals sums one run of the purge command, so that a repeated page does not lose the count of its first attempt.
+type PurgeTotals struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	VersionCount uint64                 `protobuf:"varint,1,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	LogicalBytes uint64                 `protobuf:"varint,2,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// Sorted IDs of snapshots.
+	Holders       []uint64 `protobuf:"varint,3,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeTotals) Reset() {
+	*x = PurgeTotals{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeTotals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeTotals) ProtoMessage() {}
+
+func (x *PurgeTotals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeTotals.ProtoReflect.Descriptor instead.
+func (*PurgeTotals) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *PurgeTotals) GetVersionCount() uint64 {
+	if x != nil {
+		return x.VersionCount
+	}
+	return 0
+}
+
+func (x *PurgeTotals) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
+func (x *PurgeTotals) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 // SnapshotRow is the part of a snapshot that is not in its directory's rows.
 type SnapshotRow struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -632,7 +711,7 @@ type SnapshotRow struct {
 
 func (x *SnapshotRow) Reset() {
 	*x = SnapshotRow{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -644,7 +723,7 @@ func (x *SnapshotRow) String() string {
 func (*SnapshotRow) ProtoMessage() {}
 
 func (x *SnapshotRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -657,7 +736,7 @@ func (x *SnapshotRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRow.ProtoReflect.Descriptor instead.
 func (*SnapshotRow) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotRow) GetDirectory() uint64 {
@@ -767,7 +846,7 @@ type SnapshotDirectory struct {
 
 func (x *SnapshotDirectory) Reset() {
 	*x = SnapshotDirectory{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +858,7 @@ func (x *SnapshotDirectory) String() string {
 func (*SnapshotDirectory) ProtoMessage() {}
 
 func (x *SnapshotDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +871,7 @@ func (x *SnapshotDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDirectory.ProtoReflect.Descriptor instead.
 func (*SnapshotDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotDirectory) GetParent() uint64 {
@@ -841,7 +920,7 @@ type SnapshotList struct {
 
 func (x *SnapshotList) Reset() {
 	*x = SnapshotList{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -853,7 +932,7 @@ func (x *SnapshotList) String() string {
 func (*SnapshotList) ProtoMessage() {}
 
 func (x *SnapshotList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -866,7 +945,7 @@ func (x *SnapshotList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotList.ProtoReflect.Descriptor instead.
 func (*SnapshotList) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotList) GetIds() []uint64 {
@@ -892,7 +971,7 @@ type SnapshotReference struct {
 
 func (x *SnapshotReference) Reset() {
 	*x = SnapshotReference{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +983,7 @@ func (x *SnapshotReference) String() string {
 func (*SnapshotReference) ProtoMessage() {}
 
 func (x *SnapshotReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +996,7 @@ func (x *SnapshotReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReference.ProtoReflect.Descriptor instead.
 func (*SnapshotReference) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotReference) GetId() uint64 {
@@ -943,7 +1022,7 @@ type SnapshotSummary struct {
 
 func (x *SnapshotSummary) Reset() {
 	*x = SnapshotSummary{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -955,7 +1034,7 @@ func (x *SnapshotSummary) String() string {
 func (*SnapshotSummary) ProtoMessage() {}
 
 func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -968,7 +1047,7 @@ func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSummary.ProtoReflect.Descriptor instead.
 func (*SnapshotSummary) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotSummary) GetCount() uint64 {
@@ -1024,7 +1103,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1115,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1128,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *HeldVersion) GetSnapshot() uint64 {
@@ -1109,7 +1188,7 @@ type RetireVersions_Item struct {
 
 func (x *RetireVersions_Item) Reset() {
 	*x = RetireVersions_Item{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1200,7 @@ func (x *RetireVersions_Item) String() string {
 func (*RetireVersions_Item) ProtoMessage() {}
 
 func (x *RetireVersions_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1220,17 +1299,23 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\fIndexChanges\x12)\n" +
 	"\x10indexed_position\x18\x01 \x01(\x04R\x0findexedPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x124\n" +
-	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\x99\x02\n" +
+	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\xc5\x02\n" +
 	"\x0eRetireVersions\x12;\n" +
 	"\x05items\x18\x01 \x03(\v2%.cowstore.catalog.RetireVersions.ItemR\x05items\x12\x1f\n" +
 	"\vpurged_path\x18\x02 \x01(\tR\n" +
-	"purgedPath\x1a\xa8\x01\n" +
+	"purgedPath\x12\x10\n" +
+	"\x03run\x18\x03 \x01(\x06R\x03run\x12\x18\n" +
+	"\aholders\x18\x04 \x03(\x04R\aholders\x1a\xa8\x01\n" +
 	"\x04Item\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\ttrash_key\x18\x02 \x01(\fR\btrashKey\x12\x1b\n" +
 	"\tentry_key\x18\x03 \x01(\fR\bentryKey\x12)\n" +
 	"\x10deleted_revision\x18\x04 \x01(\x04R\x0fdeletedRevision\x12!\n" +
-	"\fdeleted_path\x18\x05 \x01(\tR\vdeletedPath\"\x9d\x03\n" +
+	"\fdeleted_path\x18\x05 \x01(\tR\vdeletedPath\"q\n" +
+	"\vPurgeTotals\x12#\n" +
+	"\rversion_count\x18\x01 \x01(\x04R\fversionCount\x12#\n" +
+	"\rlogical_bytes\x18\x02 \x01(\x04R\flogicalBytes\x12\x18\n" +
+	"\aholders\x18\x03 \x03(\x04R\aholders\"\x9d\x03\n" +
 	"\vSnapshotRow\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -1292,7 +1377,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeRecord)(nil),        // 0: cowstore.catalog.ChangeRecord
 	(*ChangeRecordTasks)(nil),   // 1: cowstore.catalog.ChangeRecordTasks
@@ -1301,23 +1386,24 @@ var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeIndexRow)(nil),      // 4: cowstore.catalog.ChangeIndexRow
 	(*IndexChanges)(nil),        // 5: cowstore.catalog.IndexChanges
 	(*RetireVersions)(nil),      // 6: cowstore.catalog.RetireVersions
-	(*SnapshotRow)(nil),         // 7: cowstore.catalog.SnapshotRow
-	(*SnapshotDirectory)(nil),   // 8: cowstore.catalog.SnapshotDirectory
-	(*SnapshotList)(nil),        // 9: cowstore.catalog.SnapshotList
-	(*SnapshotReference)(nil),   // 10: cowstore.catalog.SnapshotReference
-	(*SnapshotSummary)(nil),     // 11: cowstore.catalog.SnapshotSummary
-	(*HeldVersion)(nil),         // 12: cowstore.catalog.HeldVersion
-	(*RetireVersions_Item)(nil), // 13: cowstore.catalog.RetireVersions.Item
-	(*protocol.Change)(nil),     // 14: cowstore.Change
+	(*PurgeTotals)(nil),         // 7: cowstore.catalog.PurgeTotals
+	(*SnapshotRow)(nil),         // 8: cowstore.catalog.SnapshotRow
+	(*SnapshotDirectory)(nil),   // 9: cowstore.catalog.SnapshotDirectory
+	(*SnapshotList)(nil),        // 10: cowstore.catalog.SnapshotList
+	(*SnapshotReference)(nil),   // 11: cowstore.catalog.SnapshotReference
+	(*SnapshotSummary)(nil),     // 12: cowstore.catalog.SnapshotSummary
+	(*HeldVersion)(nil),         // 13: cowstore.catalog.HeldVersion
+	(*RetireVersions_Item)(nil), // 14: cowstore.catalog.RetireVersions.Item
+	(*protocol.Change)(nil),     // 15: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
 	2,  // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	14, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	15, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
 	2,  // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
 	4,  // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	13, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
-	9,  // 5: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
-	9,  // 6: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
+	14, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
+	10, // 5: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
+	10, // 6: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
 	7,  // [7:7] is the sub-list for method output_type
 	7,  // [7:7] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
@@ -1336,7 +1422,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -236,8 +236,9 @@ type ScheduleRow struct {
 	Schedule *protocol.SnapshotSchedule `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
 	// The user whose grants each snapshot needs.
 	Caller *Caller `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
-	// The first epoch in which the next snapshot is due.
-	DueEpoch      uint64 `protobuf:"varint,3,opt,name=due_epoch,json=dueEpoch,proto3" json:"due_epoch,omitempty"`
+	// When the last snapshot was due, in Unix nanoseconds, and the epoch in which it was taken.
+	LastTime      int64  `protobuf:"fixed64,3,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	LastEpoch     uint64 `protobuf:"varint,4,opt,name=last_epoch,json=lastEpoch,proto3" json:"last_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -286,9 +287,16 @@ func (x *ScheduleRow) GetCaller() *Caller {
 	return nil
 }
 
-func (x *ScheduleRow) GetDueEpoch() uint64 {
+func (x *ScheduleRow) GetLastTime() int64 {
 	if x != nil {
-		return x.DueEpoch
+		return x.LastTime
+	}
+	return 0
+}
+
+func (x *ScheduleRow) GetLastEpoch() uint64 {
+	if x != nil {
+		return x.LastEpoch
 	}
 	return 0
 }
@@ -309,11 +317,13 @@ const file_internal_catalog_namespace_catalogpb_snapshots_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\".cowstore.ScheduleSnapshotsRequestR\arequest\"8\n" +
 	"\fRunSchedules\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x10R\x04time\x12\x14\n" +
-	"\x05paths\x18\x02 \x03(\tR\x05paths\"\x94\x01\n" +
+	"\x05paths\x18\x02 \x03(\tR\x05paths\"\xb3\x01\n" +
 	"\vScheduleRow\x126\n" +
 	"\bschedule\x18\x01 \x01(\v2\x1a.cowstore.SnapshotScheduleR\bschedule\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x1b\n" +
-	"\tdue_epoch\x18\x03 \x01(\x04R\bdueEpochBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\tlast_time\x18\x03 \x01(\x10R\blastTime\x12\x1d\n" +
+	"\n" +
+	"last_epoch\x18\x04 \x01(\x04R\tlastEpochBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_snapshots_proto_rawDescOnce sync.Once
