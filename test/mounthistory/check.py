@@ -108,6 +108,9 @@ def check_saves(group: list[Event]) -> Violations:
         if not event["is_whole"]:
             yield "partial content", event
             continue
+        if not event["value"]:  # The register had not been written.
+            yield "stale load", (event, saves[0])
+            continue
         source = events[event["value"]]
         if source.get("error") == "EBUSY":
             yield "refused save is visible", (event, source)

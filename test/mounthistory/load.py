@@ -16,12 +16,14 @@ import signal
 import sqlite3
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Callable
 
 from events import SLOT_SIZE, Event, decode_slot
 
 LockFunction = Callable[[int, int], object]
 RENAME_NOREPLACE = 1
+CACHED_REGISTERS = [f"cached/{index}/{name}" for index in range(40) for name in ("link", "file", "sub", "markers")]
 
 workload, mount_point, record_directory = sys.argv[1:4]
 process_name = f"{os.path.basename(mount_point)}.{workload}.{os.getpid()}"
@@ -34,6 +36,10 @@ connection: sqlite3.Connection | None = None
 descriptors: dict[str, int] = {}
 mappings: dict[str, mmap.mmap] = {}
 open_ids: dict[str, str] = {}
+# These are keyed by the elements of CACHED_REGISTERS.
+last_loads: dict[str, Event] = {}
+marker_counts: defaultdict[str, int] = defaultdict(int)
+marker_values: defaultdict[str, str] = defaultdict(str)
 
 
 def log_event(event: Event) -> None:
@@ -331,6 +337,58 @@ def run_save(event: Event) -> None:
     time.sleep(random.random() * 0.2)
 
 
+def get_marker_path(name: str) -> str:
+    return f"{name}/{marker_counts[name]}"
+
+
+def read_cached_register(name: str) -> str:
+    """Returns the ID in a symlink, in an attribute of a file or a directory, or in the last of a series of symlinks."""
+    if name.endswith("link"):
+        return os.readlink(name, dir_fd=directory_descriptor)
+    if not name.endswith("markers"):
+        return os.getxattr(f"/proc/self/fd/{directory_descriptor}/{name}", "user.id").decode()
+    with contextlib.suppress(FileNotFoundError):
+        while True:
+            marker_values[name] = os.readlink(get_marker_path(name), dir_fd=directory_descriptor)
+            marker_counts[name] += 1
+    return marker_values[name]
+
+
+def run_change(event: Event) -> None:
+    """Writes one of CACHED_REGISTERS. Each directory changes so rarely that the mounts cache it."""
+    begin_event(event, "save", random.choice(CACHED_REGISTERS))
+    name = event["name"]
+    log_event(event)
+    if name.endswith("link"):
+        os.symlink(event["id"], f"{name}.{event['id']}", dir_fd=directory_descriptor)
+        os.rename(f"{name}.{event['id']}", name, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
+    elif name.endswith("markers"):
+        read_cached_register(name)
+        os.symlink(event["id"], get_marker_path(name), dir_fd=directory_descriptor)
+    else:
+        os.setxattr(f"/proc/self/fd/{directory_descriptor}/{name}", "user.id", event["id"].encode())
+    event["acknowledged"] = time.time()
+    time.sleep(random.random() * 0.4)
+
+
+def run_watch(event: Event) -> None:
+    """Reads CACHED_REGISTERS without opening a file. Of equal values in a row, only the last one is logged."""
+    begin_event(event, "watch", "")
+    for name in CACHED_REGISTERS * 10:
+        load: Event = {"id": f"{process_name}.{name}.{time.time_ns()}", "is_whole": True}
+        begin_event(load, "load", name)
+        try:
+            load["value"] = read_cached_register(name)
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.ENODATA):
+                raise
+            load["value"] = ""
+        load["end"] = time.time()
+        if name in last_loads and last_loads[name]["value"] != load["value"]:
+            log_event(last_loads[name])
+        last_loads[name] = load
+
+
 def run_queue(event: Event) -> None:
     """Renames a file into a directory, or competes to remove the first one."""
     begin_event(event, random.choice(["produce", "consume", "consume"]), "")
@@ -446,6 +504,8 @@ def main() -> None:
         log_event(event)
         time.sleep(random.random() * (0.2 if "error" in event else 0.05))
     close_all_descriptors({})
+    for load in last_loads.values():
+        log_event(load)
 
 
 if __name__ == "__main__":

@@ -6,7 +6,7 @@ load_directory=$(dirname "$(realpath "$0")")
 [[ $# -ge 2 && $1 = /* && ! -e $1 ]] || { sed -n '2,3s/^# //p' "$0" >&2; exit 2; }
 source "$load_directory/../history/faults.sh"
 [ $# -gt 2 ] || faults+=(cut_responses cut_responses pause_followers interrupt_workers kill_worker kill_worker move_directory)
-: "${WORKLOADS:=flock range range mapped growth rewrite lockfile optimistic append append claim save queue sqlite}"
+: "${WORKLOADS:=flock range range mapped growth rewrite lockfile optimistic append append claim save queue sqlite change watch}"
 workers=() worker_ids=() # MOUNT.WORKLOAD and the process ID of each worker
 
 start_client() { # The new mount replaces a killed one.
@@ -36,6 +36,7 @@ move_directory() { log_fault; run_cli mv $(run_cli ls /work --json --timeout 2s 
 
 create_initial_files() {
   local name; mkdir -p initial/work/d/{claims,scratch,queue,saves} initial/database; touch initial/work/d/log{0,1}
+  for name in initial/work/d/cached/{0..39}; do mkdir -p $name/{sub,markers}; touch $name/file; done
   for name in flock0 flock1 range optimistic; do printf '%6000s' '' > initial/work/d/$name; done
   sqlite3 initial/database/bank.db "create table head(id); insert into head values('');
     create table transfers(id primary key, previous); create table accounts(id integer primary key, balance, padding);

@@ -73,6 +73,10 @@ func addLeaderCounters(scrape Scrape, server *catalogserver.Server) {
 		addCounter(scrape.withLabels(prometheus.Labels{"outcome": outcome}), "commits_total", "Results of commits.", count)
 	}
 	addCounter(scrape, "catalog_task_rows_total", "Versions, entries and other rows that were purged.", commits.TaskRows)
+	marks := server.Marks.GetStatistics()
+	addGauge(scrape, "cache_marks", "Directories and users that mounts may cache.", marks.MarkCount)
+	addCounter(scrape, "cache_revocations_total", "Commits that waited for the caches of mounts.", marks.DeclineCount)
+	addCounter(scrape, "cache_revocation_seconds_total", "Time that they waited.", marks.DeclineDelay.Seconds())
 	merges := server.Combiner.Statistics()
 	addCounter(scrape, "merge_batches_total", "Log entries of merge commits.", merges.BatchCount)
 	addCounter(scrape, "merge_patches_total", "Patches that those entries decided.", merges.PatchCount)
