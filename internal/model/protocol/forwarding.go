@@ -64,6 +64,7 @@ var (
 		GetRouteTable.Descriptor:         ForwardIdempotent,
 		GetWritablePartitions.Descriptor: ForwardEssential,
 		ListDamagedPartitions.Descriptor: ForwardIdempotent,
+		ReportUnreachable.Descriptor:     ForwardIdempotent,
 	}
 	// proxyMethods are sent to a proxy as well, which answers them itself.
 	proxyMethods = map[*rpc.Descriptor]ForwardingClass{

@@ -97,16 +97,19 @@ func (c *call) runUntil(ctx context.Context, deadline time.Duration) (isAnswered
 
 // runTry sends the request once, unless no leader is found until deadline.
 func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
-	if c.wasProxied = c.usesProxies && c.class != 0 && c.proxyFaultCount < maxProxyFaultCount; c.wasProxied {
-		c.wasProxied, err = c.runProxiedTry(ctx, deadline)
-	}
-	if !c.wasProxied {
-		err = c.search.runTry(ctx, c.Client, deadline, func() error {
-			if c.admit != nil {
-				return c.admit(ctx, c.tryReplicas)
-			}
-			return c.tryReplicas(ctx)
-		})
+	for isSent := false; !isSent; {
+		mayUseProxy := c.usesProxies && c.class != 0 && c.proxyFaultCount < maxProxyFaultCount
+		if c.wasProxied = mayUseProxy; mayUseProxy {
+			c.wasProxied, err = c.runProxiedTry(ctx, deadline)
+		}
+		switch {
+		case c.wasProxied:
+			isSent = true
+		case mayUseProxy && len(c.ListProxies()) > 0:
+			isSent, err = c.runFallbackTry(ctx, deadline)
+		default:
+			isSent, err = true, c.runDirectTry(ctx, deadline)
+		}
 	}
 	code := errcode.Classify(err)
 	c.isAmbiguous = c.isAmbiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown ||
@@ -115,6 +118,34 @@ func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
 		c.budget.RecordSuccess()
 	}
 	return err
+}
+
+// runFallbackTry is runDirectTry for a client that has lost its proxies. It returns false if it is time to look for
+// one again.
+func (c *call) runFallbackTry(ctx context.Context, deadline time.Duration) (isDone bool, err error) {
+	gate, waitEnd := c.operationGate, min(deadline, c.scheduler.Now()+maxFallbackWait)
+	if c.class == protocol.ForwardEssential {
+		gate = c.essentialGate
+	}
+	if !gate.waitForTurn(ctx, waitEnd) {
+		return ctx.Err() != nil || waitEnd == deadline, errcode.Unreachable.Errorf("no proxy has answered")
+	}
+	if c.GetProxy() != "" {
+		return false, nil
+	}
+	err = c.runDirectTry(ctx, waitEnd)
+	gate.recordResult(err)
+	return true, err
+}
+
+// runDirectTry waits for its turn in the search for a leader until deadline.
+func (c *call) runDirectTry(ctx context.Context, deadline time.Duration) error {
+	return c.search.runTry(ctx, c.Client, deadline, func() error {
+		if c.admit != nil {
+			return c.admit(ctx, c.tryReplicas)
+		}
+		return c.tryReplicas(ctx)
+	})
 }
 
 func (c *call) tryReplicas(ctx context.Context) error {

@@ -28,6 +28,8 @@ type Client struct {
 	leader    *leaderTracker
 	followers *followerSelector
 	proxies   *proxySelector
+	// essentialGate has the leases, watches and probes, which a refusal of operations must not delay.
+	operationGate, essentialGate *fallbackGate
 	// reads is nil unless the Client is a proxy's own.
 	reads   *readRouter
 	retries *retry.Budget
@@ -53,9 +55,10 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 		leader: newLeaderTracker(scheduler, caller, replicas), followers: newFollowerSelector(scheduler, caller, replicas),
 		retries: retry.NewBudget(scheduler), membershipChanged: sched.NewSignal(),
 	}
+	c.operationGate, c.essentialGate = c.newFallbackGate(), c.newFallbackGate()
 	prober := &proxyProber{scheduler: scheduler, caller: caller, probeLeader: c.probeLeader}
 	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
-	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged)
+	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged, c.operationGate, c.essentialGate)
 	return c
 }
 
@@ -150,8 +153,12 @@ func (c *Client) tryLeader(ctx context.Context, send sendFunc) error {
 	return err
 }
 
-// probeLeader reports whether the leader answers. It asks at most two replicas for it.
+// probeLeader reports whether the leader answers. It asks at most two replicas for it, and none before
+// the client's turn.
 func (c *Client) probeLeader(ctx context.Context) bool {
+	if !c.essentialGate.waitForTurn(ctx, c.scheduler.Now()+maxFallbackWait) {
+		return false
+	}
 	addresses := c.ListAddresses()
 	index := int(c.scheduler.Uint64() % uint64(len(addresses)))
 	return c.findLeader(ctx, []string{addresses[index], addresses[(index+1)%len(addresses)]}) != ""

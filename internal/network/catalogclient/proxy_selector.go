@@ -39,6 +39,8 @@ type proxySelector struct {
 	endpoint
 	prober *proxyProber
 	seed   uint64
+	// gates are reset whenever the client moves to a proxy from the replicas.
+	gates []*fallbackGate
 
 	proxies []*protocol.Proxy
 	// isSaved is set until the first selection among saved proxies has ended. It then notifies listChanged.
@@ -58,9 +60,12 @@ type proxySelector struct {
 	reviewTime  time.Duration
 }
 
-func newProxySelector(scheduler sched.Scheduler, prober *proxyProber, listChanged sched.Signal) *proxySelector {
+func newProxySelector(
+	scheduler sched.Scheduler, prober *proxyProber, listChanged sched.Signal, gates ...*fallbackGate,
+) *proxySelector {
 	s := &proxySelector{
 		prober: prober, seed: scheduler.Uint64(), demotionEnds: map[string]time.Duration{}, listChanged: listChanged,
+		gates: gates,
 	}
 	s.endpoint = endpoint{
 		scheduler: scheduler, lastResponse: scheduler.Now(), examineSilence: s.examineSilentProxy,
@@ -174,6 +179,11 @@ func (s *proxySelector) selectProxy(suspect string, candidates []string) {
 	defer s.mutex.Unlock()
 	close(s.selected)
 	s.selected, s.hasFailed, s.lastResponse = nil, false, s.scheduler.Now()
+	if s.address == "" && winner != "" {
+		for _, gate := range s.gates {
+			gate.reset()
+		}
+	}
 	s.moveTo(winner)
 	if suspect == winner && results.isBusy {
 		s.doublingCount, s.doublingEnd = min(s.doublingCount+1, maxSilenceDoublingCount), s.scheduler.Now()+silenceMemory

@@ -102,6 +102,13 @@ func (c *Client) pollSource(
 			return c.recordProxyResult(poll, err, ctx.Err() != nil)
 		}
 		defer c.proxies.endTry(poll, false)
+		// A move to a proxy ends ctx.
+		for c.usesProxies && len(c.ListProxies()) > 0 &&
+			!c.essentialGate.waitForTurn(ctx, c.scheduler.Now()+maxFallbackWait) {
+			if ctx.Err() != nil {
+				return errcode.Unreachable.Errorf("no proxy has answered")
+			}
+		}
 	}
 	ctx = rpc.WithoutProxies(ctx)
 	if !isProxy && topic.IsFromAnyReplica && c.followers.selectHealthyFollower(c.leader.getAddress()) {

@@ -58,12 +58,15 @@ type ServerOptions struct {
 
 // Server executes the requests of many connections.
 type Server struct {
-	mux            *rpc.Mux
-	options        ServerOptions
-	connections    *semaphore.Weighted
-	requestMemory  *semaphore.Weighted
-	payloadMemory  *semaphore.Weighted
-	responseMemory *sharedMemory
+	mux           *rpc.Mux
+	options       ServerOptions
+	connections   *semaphore.Weighted
+	requestMemory *semaphore.Weighted
+	// nodeRequestMemory replaces requestMemory for other nodes. A connection's requests wait for memory one at a time,
+	// so a proxy would otherwise get the share of a single client.
+	nodeRequestMemory *semaphore.Weighted
+	payloadMemory     *semaphore.Weighted
+	responseMemory    *sharedMemory
 	// These are the parts of requestMemory and payloadMemory for frames that may take any time to arrive.
 	slowRequestMemory, slowPayloadMemory *semaphore.Weighted
 	// clients has the *stream of each open connection as a key.
@@ -88,6 +91,7 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		options:           options,
 		connections:       semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
 		requestMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedRequestCount*requestOverhead),
+		nodeRequestMemory: semaphore.NewWeighted(requestMemoryLimit),
 		payloadMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
 		responseMemory:    newSharedMemory(responseMemoryLimit + options.QueuedBytes),
 		slowRequestMemory: semaphore.NewWeighted(requestMemoryLimit / 2),
@@ -179,6 +183,8 @@ func (s *Server) receiveRequest(
 	cost, memory := int64(size+requestOverhead), s.requestMemory
 	if header.payloadLength > 0 {
 		memory = s.payloadMemory
+	} else if rpc.GetPeer(ctx).Role == rpc.RoleServer {
+		memory = s.nodeRequestMemory
 	}
 	if !admitRequest(ctx, memory, cost) {
 		return nil, refuseRequest(client, header, size)

@@ -197,6 +197,19 @@ func TestRequestPastTheMemoryLimitIsRefused(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestClientsThatHoldAllRequestMemoryDoNotBlockAProxy(t *testing.T) {
+	server := startServer(t, false)
+	client := server.newClient(t, artist, "test")
+	for range requestMemoryLimit / requestOverhead {
+		go func() { _, _ = blockMethod.Call(t.Context(), client, server.address, nil) }()
+		<-server.received
+	}
+	_, err := echoMethod.Call(t.Context(), client, server.address, nil)
+	require.ErrorIs(t, err, errcode.Overloaded)
+	_, err = echoMethod.Call(t.Context(), server.newClient(t, serverPeer, "test"), server.address, nil)
+	require.NoError(t, err)
+}
+
 func TestCallEndsWhileTheServerReadsNothing(t *testing.T) {
 	listener := listen(t)
 	go func() {
