@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
@@ -17,6 +19,12 @@ const (
 	handshakeRoundTripCount, handshakeSize = 2, 1500
 	maxCallTimeout                         = 10 * time.Minute
 	oneWayQueueLength                      = 1 << 14
+	// handshakeTime is a server's share of the CPU time of a handshake.
+	handshakeTime = 500 * time.Microsecond
+	// These are those of package transport.
+	handshakeTimeout                       = 10 * time.Second
+	maxRetransmissionCount                 = 3
+	connectTimeout, acknowledgementTimeout = 2500 * time.Millisecond, 10 * time.Second
 )
 
 // listener counts the requests that it dispatches.
@@ -38,6 +46,10 @@ type caller struct {
 type connection struct {
 	*caller
 	requests, responses stream
+	// lifetime ends when the caller learns that the connection has failed.
+	lifetime  context.Context
+	reset     context.CancelFunc
+	callCount atomic.Int32
 	// ready is closed after the handshake.
 	ready chan struct{}
 	// getOneWayQueue returns the queue of a goroutine that executes one-way requests in order.
@@ -50,33 +62,57 @@ func (n *network) newCaller(source *host, identity rpc.Peer) *caller {
 
 // getConnection returns nil if no process listens at address.
 func (c *caller) getConnection(address string) *connection {
-	stored, _ := c.network.hosts.Load(address)
-	destination, _ := stored.(*host)
-	if destination == nil || destination.listener.Load() == nil || destination.lifetime.Err() != nil {
-		return nil
-	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.connections[address] == nil {
-		opened := &connection{
-			caller: c, ready: make(chan struct{}),
-			requests:  stream{source: c.source, destination: destination},
-			responses: stream{source: destination, destination: c.source},
-		}
-		opened.getOneWayQueue = sync.OnceValue(opened.startOneWayQueue)
-		opened.continueHandshake(2 * handshakeRoundTripCount)
-		c.connections[address] = opened
+	if opened := c.connections[address]; opened != nil && opened.lifetime.Err() == nil {
+		return opened
 	}
-	return c.connections[address]
+	stored, _ := c.network.hosts.Load(address)
+	destination, _ := stored.(*host)
+	if destination == nil || destination.listener.Load() == nil || destination.sockets.Err() != nil {
+		return nil
+	}
+	opened := &connection{caller: c, ready: make(chan struct{})}
+	opened.requests = stream{source: c.source, destination: destination, connection: opened}
+	opened.responses = stream{source: destination, destination: c.source, connection: opened}
+	opened.lifetime, opened.reset = context.WithCancel(destination.sockets)
+	opened.getOneWayQueue = sync.OnceValue(opened.startOneWayQueue)
+	opened.continueHandshake(2 * handshakeRoundTripCount)
+	time.AfterFunc(handshakeTimeout, func() {
+		if opened.getTimeout() == connectTimeout {
+			opened.reset()
+		}
+	})
+	c.connections[address] = opened
+	return opened
 }
 
+// continueHandshake runs in the goroutine of the network, except for the first step.
 func (c *connection) continueHandshake(remainingCount int) {
-	if remainingCount == 0 {
-		close(c.ready)
-		return
+	sendNext := func() {
+		direction := []*stream{&c.requests, &c.responses}[remainingCount%2]
+		c.network.sendMessage(message{direction, handshakeSize, func() { c.continueHandshake(remainingCount - 1) }})
 	}
-	direction := []*stream{&c.requests, &c.responses}[remainingCount%2]
-	c.network.sendMessage(message{direction, handshakeSize, func() { c.continueHandshake(remainingCount - 1) }})
+	switch server := c.requests.destination; remainingCount {
+	case 0:
+		close(c.ready)
+	case 1:
+		duration := handshakeTime / time.Duration(max(server.handshakeSlotCount, 1))
+		server.handshakeEnd = max(server.handshakeEnd, c.network.now) + duration
+		time.AfterFunc(server.handshakeEnd-c.network.now, sendNext)
+	default:
+		sendNext()
+	}
+}
+
+// getTimeout returns how long the caller's packets may stay unacknowledged.
+func (c *connection) getTimeout() time.Duration {
+	select {
+	case <-c.ready:
+		return acknowledgementTimeout
+	default:
+		return connectTimeout
+	}
 }
 
 func (c *connection) startOneWayQueue() chan<- func() {
@@ -96,7 +132,9 @@ func (c *connection) startOneWayQueue() chan<- func() {
 
 // SetFlushInterval paces both directions, as a proxy's transport and the replica's do.
 func (c *caller) SetFlushInterval(address string, interval time.Duration) {
-	if paced := c.getConnection(address); paced != nil {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if paced := c.connections[address]; paced != nil {
 		paced.requests.flushInterval.Store(int64(interval))
 		paced.responses.flushInterval.Store(int64(interval))
 	}
@@ -114,6 +152,8 @@ func (c *caller) Call(
 	if !used.waitForSignal(ctx, used.ready) || ctx.Err() != nil {
 		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s: %v", method.Name, address, ctx.Err())
 	}
+	used.callCount.Add(1)
+	defer used.callCount.Add(-1)
 	sent := &call{
 		connection: used, method: method, body: bytes.Clone(body), payload: bytes.Join(payload, nil),
 		openEnvelope: rpc.GetEnvelope(ctx).Open, timeout: maxCallTimeout, answered: make(chan struct{}),
@@ -130,6 +170,9 @@ func (c *caller) Call(
 	case ctx.Err() == nil:
 		return rpc.Message{}, errcode.NoResponse.Errorf("%s reset the connection", address)
 	}
+	if used.callCount.Load() == 1 && used.requests.lossCount.Load() >= maxRetransmissionCount {
+		used.reset()
+	}
 	c.network.sendMessage(message{&used.requests, frameOverhead, func() { sent.cancelHandler() }})
 	return rpc.Message{}, errcode.NoResponse.Errorf("%s got no response from %s: %w", method.Name, address, ctx.Err())
 }
@@ -145,7 +188,7 @@ func (c *connection) waitForSignal(ctx context.Context, signal <-chan struct{}) 
 		return true
 	case <-ctx.Done():
 	case <-c.source.lifetime.Done():
-	case <-c.requests.destination.lifetime.Done():
+	case <-c.lifetime.Done():
 	}
 	return false
 }
@@ -181,7 +224,7 @@ func (c *call) receiveRequest() {
 	if c.method.OneWay {
 		c.getOneWayQueue() <- execute
 	} else {
-		go execute()
+		sched.System.Go(execute)
 	}
 }
 

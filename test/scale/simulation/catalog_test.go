@@ -6,13 +6,13 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -31,11 +31,13 @@ const (
 	applyTime = 50 * time.Microsecond
 	// replicasPerStore keeps the start short. Partitions cause no traffic once they have been created.
 	replicasPerStore = 3
+	markerDirectory  = "/markers"
 	statusTimeout    = 500 * time.Millisecond
 )
 
 type catalogHost struct {
 	*host
+	disk    *storetest.Disk
 	replica *consensus.Replica
 	server  *catalogserver.Server
 }
@@ -63,32 +65,37 @@ func (c *cluster) startCatalogs() {
 			append(c.catalogAddresses, name)
 	}
 	for _, name := range c.catalogAddresses {
-		c.startCatalog(name, members)
+		c.catalogs = append(c.catalogs, c.startCatalog(name, c.newDisk(), members))
 	}
 }
 
-// startCatalog assembles a replica as package node does.
-func (c *cluster) startCatalog(name string, members []consensus.Member) {
+// startCatalog assembles a replica as package node does. Without members, the disk has its log and its state.
+func (c *cluster) startCatalog(name string, disk *storetest.Disk, members []consensus.Member) *catalogHost {
 	started, logger := c.addHost(name), newLogger(name)
+	// The transport gives handshakes half of the 8 cores.
+	started.handshakeSlotCount = 4
 	identity := rpc.Peer{Name: name, Role: rpc.RoleServer, Kind: rpc.KindCatalog}
-	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "/state", CacheSize: 64 << 20})
+	machine, err := state.Open(state.Options{FS: disk, Directory: "/state", CacheSize: 64 << 20})
 	require.NoError(c.t, err)
 	c.closeDisk = append(c.closeDisk, machine.Close)
 	catalogserver.RegisterCommands(machine)
-	initial := settings.Default()
-	initial.BlockSize = blockSize
-	require.NoError(c.t, namespace.Initialize(c.ctx, state.NewDatabase(machine, state.NewLocalLog(machine)), initial))
 
 	consensusCaller := c.network.newCaller(started, identity)
 	options := consensus.Options{
-		FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(delayLogWrite)), Directory: "/raft", MarkerDirectory: "/markers",
+		FS: errorfs.Wrap(disk, errorfs.InjectorFunc(delayLogWrite)), Directory: "/raft", MarkerDirectory: markerDirectory,
 		ClusterID: clusterID, Name: name, Address: name, Peers: c.catalogAddresses, Machine: slowMachine{machine},
 		Cluster: backup.Cluster{
 			Scheduler: sched.System, Machine: machine, Client: backup.Client{Caller: consensusCaller, Timeout: 3 * time.Second},
 		},
 		Caller: consensusCaller, BypassCaller: c.network.newCaller(started, identity), Logger: logger, IsSimulated: true,
 	}
-	require.NoError(c.t, consensus.Bootstrap(options, members))
+	if members != nil {
+		initial := settings.Default()
+		// A lease is renewed as often as in the runs on many machines.
+		initial.BlockSize, initial.LeaseTTL, initial.EpochInterval = blockSize, 30*time.Second, 2*time.Second
+		require.NoError(c.t, namespace.Initialize(c.ctx, state.NewDatabase(machine, state.NewLocalLog(machine)), initial))
+		require.NoError(c.t, consensus.Bootstrap(options, members))
+	}
 	replica, err := consensus.Open(options)
 	require.NoError(c.t, err)
 	caller := c.network.newCaller(started, identity)
@@ -109,7 +116,7 @@ func (c *cluster) startCatalog(name string, members []consensus.Member) {
 	mux.Wrap(replica.ObserveHeartbeats)
 	started.listener.Store(&listener{mux, c.countCatalogRequest})
 	c.runTasks(started, server.Run, keepalives.Run, func(ctx context.Context) { assert.NoError(c.t, replica.Run(ctx)) })
-	c.catalogs = append(c.catalogs, &catalogHost{started, replica, server})
+	return &catalogHost{started, disk, replica, server}
 }
 
 // findLeader returns the running replica that leads in the highest term, or nil.

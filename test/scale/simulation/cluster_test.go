@@ -29,7 +29,7 @@ import (
 const (
 	clusterID = "simulation"
 	tokenKey  = "simulation"
-	rackCount = 30
+	rackCount = 10
 	// These two are those of package node.
 	catalogTimeout         = 30 * time.Second
 	membershipPollInterval = 500 * time.Millisecond
@@ -37,8 +37,18 @@ const (
 
 var administrator = rpc.Peer{Name: "admin", Role: rpc.RoleAdmin}
 
+// clusterSize is a share of the target's cluster and load.
+type clusterSize struct {
+	clientCount, serverCount, proxyCount int
+	// rateFactor multiplies the target's rates.
+	rateFactor float64
+	// hasBlocks makes each publish write, and each read fetch, a small block.
+	hasBlocks bool
+}
+
 // cluster has the nodes, which run until the end of the test unless they are killed.
 type cluster struct {
+	clusterSize
 	t       *testing.T
 	ctx     context.Context
 	network *network
@@ -49,20 +59,29 @@ type cluster struct {
 	catalogs         []*catalogHost
 	catalogAddresses []string
 	proxies          []*host
+	servers          []*serverHost
 	racks            map[string][]*host
-	operator         *catalogclient.Client
+	// newDisk returns a disk that supports Crash only if the test needs it, because that is slower.
+	newDisk  func() *storetest.Disk
+	operator *catalogclient.Client
 	// catalogRequestCounts maps the name of a method to an *atomic.Int64 that counts its requests at all replicas.
 	catalogRequestCounts sync.Map
 }
 
+type serverHost struct {
+	*host
+	disk *storetest.Disk
+}
+
 // startCluster runs in a synctest bubble. It returns when the cluster is healthy.
-func startCluster(t *testing.T) *cluster {
+func startCluster(t *testing.T, size clusterSize, newDisk func() *storetest.Disk) *cluster {
 	// A bubble's clock begins before the origin of sched.System.
 	time.Sleep(time.Hour - sched.System.Now())
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &cluster{
-		t: t, ctx: ctx, network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)},
-		racks: map[string][]*host{},
+		clusterSize: size, newDisk: newDisk, t: t, ctx: ctx,
+		network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)},
+		racks:   map[string][]*host{},
 	}
 	t.Cleanup(func() {
 		cancel()
@@ -77,13 +96,15 @@ func startCluster(t *testing.T) *cluster {
 	c.startCatalogs()
 	caller := c.network.newCaller(c.addHost("operator"), administrator)
 	c.operator = catalogclient.New(sched.System, caller, c.catalogAddresses, catalogTimeout)
-	c.startProxies()
-	for index := range *serverCount {
-		c.startBlockServer(index)
+	for index := range c.proxyCount {
+		c.proxies = append(c.proxies, c.startProxy(index))
+	}
+	for index := range c.serverCount {
+		c.servers = append(c.servers, c.startBlockServer(index, newDisk()))
 	}
 	for deadline := time.Now().Add(2 * time.Minute); ; time.Sleep(time.Second) {
 		status := callCatalog(c, protocol.GetStatus, &protocol.Empty{})
-		if status.Healthy && countDownNodes(status) == 0 && len(status.Nodes) >= *serverCount+*catalogCount+*proxyCount {
+		if status.Healthy && countDownNodes(status) == 0 && len(status.Nodes) >= c.serverCount+*catalogCount+c.proxyCount {
 			return c
 		}
 		require.True(t, time.Now().Before(deadline), "the cluster has %d nodes, of which %d are down, and alerts=%v",
@@ -109,8 +130,11 @@ func callCatalog[Request, Response any](c *cluster, method rpc.Method[Request, R
 
 func (c *cluster) addHost(name string) *host {
 	added := &host{name: name}
-	added.lifetime, added.kill = context.WithCancel(c.ctx)
-	c.network.hosts.Store(name, added)
+	added.lifetime, added.stopProcess = context.WithCancel(c.ctx)
+	added.sockets, added.resetSockets = context.WithCancel(c.ctx)
+	if previous, isKnown := c.network.hosts.Swap(name, added); isKnown {
+		previous.(*host).isRebooted.Store(true)
+	}
 	return added
 }
 
@@ -150,19 +174,19 @@ func registerNodeCheck(
 		auth.LeaseTokenKey(tokenKey))
 }
 
-// startBlockServer starts the production services on one empty store.
-func (c *cluster) startBlockServer(index int) {
-	name, disk := fmt.Sprint("server-", index), storetest.NewUncrashableDisk()
+// startBlockServer starts the production services on one store.
+func (c *cluster) startBlockServer(index int, disk *storetest.Disk) *serverHost {
+	name := fmt.Sprint("server-", index)
 	started, logger := c.addHost(name), newLogger(name)
 	opened, err := store.Open(store.Options{
 		FS: disk, Directory: "/store", ClusterID: clusterID, Capacity: 1 << 40, CacheSize: 1 << 20,
-		Random: rand.NewPCG(uint64(index), 0),
+		Random: rand.NewPCG(uint64(index), uint64(sched.System.Now())),
 	})
 	require.NoError(c.t, err)
 	c.closeDisk = append(c.closeDisk, opened.Close)
 	caller := c.network.newCaller(started, rpc.Peer{Name: name, Role: rpc.RoleServer, Kind: rpc.KindBlockServer})
 	catalog := catalogclient.New(sched.System, caller, c.catalogAddresses, catalogTimeout)
-	catalog.ObserveClientCount(uint64(*serverCount))
+	catalog.ObserveClientCount(uint64(c.serverCount))
 	catalog.PreferFollowers()
 	server := blockserver.New(blockserver.Options{
 		Scheduler: sched.System, Logger: logger, Caller: caller, Catalog: catalog, TokenKey: auth.LeaseTokenKey(tokenKey),
@@ -176,4 +200,5 @@ func (c *cluster) startBlockServer(index int) {
 	registerNodeCheck(mux, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
 	started.listener.Store(&listener{mux, func(*rpc.Descriptor) {}})
 	c.runTasks(started, server.Run, func(ctx context.Context) { catalog.FollowMembership(ctx, membershipPollInterval) })
+	return &serverHost{started, disk}
 }

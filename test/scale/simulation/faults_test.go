@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
 )
 
-// faults never end. Each returns the number of servers that the leader must then report as down.
+// faults do not end by themselves. Each returns the number of servers that the leader must then report as down.
 var faults = map[string]func(*cluster) (downCount int){
 	"kill-leader":      func(c *cluster) int { return killHosts(c.requireLeader()) },
 	"cut-off-leader":   func(c *cluster) int { return cutOffHosts(c.requireLeader()) },
@@ -33,7 +35,7 @@ func (c *cluster) findFollower() *host {
 // killHosts resets the hosts' connections.
 func killHosts(hosts ...*host) int {
 	for _, killed := range hosts {
-		killed.kill()
+		killed.killProcess()
 	}
 	return countServers(hosts)
 }
@@ -44,6 +46,43 @@ func cutOffHosts(hosts ...*host) int {
 		silenced.isCutOff.Store(true)
 	}
 	return countServers(hosts)
+}
+
+func (c *cluster) reconnectRack() {
+	for _, reconnected := range c.racks[formatRack(0)] {
+		reconnected.isCutOff.Store(false)
+	}
+}
+
+// cutPower silences every replica, proxy and block server. restorePower starts them on what they had synced.
+func (c *cluster) cutPower() (restorePower func()) {
+	hosts := slices.Concat(slices.Collect(maps.Values(c.racks))...)
+	for _, catalog := range c.catalogs {
+		hosts = append(hosts, catalog.host)
+	}
+	cutOffHosts(hosts...)
+	for _, catalog := range c.catalogs {
+		catalog.disk = catalog.disk.Crash(nil)
+		require.NoError(c.t, catalog.disk.RemoveAll(markerDirectory))
+	}
+	for _, server := range c.servers {
+		server.disk = server.disk.Crash(nil)
+	}
+	for _, stopped := range hosts {
+		stopped.stopProcess()
+	}
+	return func() {
+		clear(c.racks)
+		for index, catalog := range c.catalogs {
+			c.catalogs[index] = c.startCatalog(catalog.name, catalog.disk, nil)
+		}
+		for index := range c.proxies {
+			c.proxies[index] = c.startProxy(index)
+		}
+		for index, server := range c.servers {
+			c.servers[index] = c.startBlockServer(index, server.disk)
+		}
+	}
 }
 
 func countServers(hosts []*host) (count int) {

@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -19,26 +21,29 @@ import (
 )
 
 const (
-	blockSize                    = 64 << 10
-	userCount                    = 100
-	fileCount, filesPerDirectory = 20_000, 1000
-	renderDuration               = 5 * time.Second
+	blockSize                       = 64 << 10
+	userCount                       = 100
+	maxFileCount, filesPerDirectory = 20_000, 1000
+	// contentSize is the data at the start of each file, if the cluster hasBlocks.
+	contentSize    = 512
+	renderDuration = 5 * time.Second
 	// maxClientOperations bounds the operations of one kind that a client has in flight, as `bench` does for 250 clients.
 	maxClientOperations = 32
 )
 
 var errBacklog = errors.New("the operation was not started: its client has too many in flight")
 
-// workload is the catalog's part of the main job, like `bench catalog`: its files are holes.
+// workload is the main job with small blocks, or its catalog's part with files of holes, like `bench catalog`.
 type workload struct {
 	*cluster
 	// stopOperations cancels ctx. The operations in flight then count as failed.
 	ctx            context.Context
 	stopOperations func()
 	operations     sync.WaitGroup
+	users          []rpc.Peer
 	clients        []*client
 	// sizes has the acknowledged size of each file, and idleFiles the indexes of those that no publish is changing.
-	sizes     [fileCount]atomic.Int64
+	sizes     []atomic.Int64
 	idleFiles chan int
 	pathCount atomic.Int64
 	// loadFactor multiplies the target's rates.
@@ -77,11 +82,14 @@ var operationKinds = []operationKind{
 
 func formatPath(index int) string { return fmt.Sprintf("/shot-%d/%d", index/filesPerDirectory, index) }
 
-// startWorkload creates the users, the clients and the files, and starts the load at a rate of 0.
+// startWorkload creates the users and the files. The clients start together, and the load at a rate of 0, at the
+// beginning of a second.
 func startWorkload(c *cluster) *workload {
+	fileCount := max(int(maxFileCount*c.rateFactor)/filesPerDirectory, 1) * filesPerDirectory
 	ctx, cancel := context.WithCancel(c.ctx)
 	w := &workload{
-		cluster: c, ctx: ctx, idleFiles: make(chan int, fileCount), timeline: load.Timeline{}, errorCounts: map[string]int{},
+		cluster: c, ctx: ctx, sizes: make([]atomic.Int64, fileCount), idleFiles: make(chan int, fileCount),
+		timeline: load.Timeline{}, errorCounts: map[string]int{},
 	}
 	w.stopOperations = func() {
 		cancel()
@@ -91,8 +99,12 @@ func startWorkload(c *cluster) *workload {
 		w.stopOperations()
 		w.closeClients()
 	})
-	w.dialClients()
-	w.createFiles()
+	w.addUsers()
+	w.createFiles(w.dialClient(0))
+	time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+	for index := 1; index < c.clientCount; index++ {
+		w.dialClient(index)
+	}
 	w.loadFactor.Store(new(0.0))
 	for index, kind := range operationKinds {
 		w.operations.Go(func() { w.runOpenLoop(kind, rand.New(rand.NewPCG(1, uint64(index)))) })
@@ -100,28 +112,29 @@ func startWorkload(c *cluster) *workload {
 	return w
 }
 
-func (w *workload) dialClients() {
-	var users []rpc.Peer
+func (w *workload) addUsers() {
 	for index := range userCount {
 		user := rpc.Peer{Name: fmt.Sprint("user-", index), CredentialID: uint64(index + 1)}
 		callCatalog(w.cluster, protocol.AddUser, &protocol.User{Name: user.Name, CredentialId: user.CredentialID})
 		callCatalog(w.cluster, protocol.SetGrant,
 			&protocol.SetGrantRequest{Name: user.Name, Grant: &protocol.Grant{Path: "/", Level: protocol.Grant_WRITE}})
-		users = append(users, user)
+		w.users = append(w.users, user)
 	}
-	for index := range *clientCount {
-		caller := w.network.newCaller(w.addHost(fmt.Sprint("client-", index)), users[index%userCount])
-		dialed, err := cowstore.Dial(w.ctx, cowstore.Config{Catalogs: w.catalogAddresses},
-			cowstore.WithRuntime(sched.System, workstationCaller{caller}))
-		require.NoError(w.t, err)
-		w.clients = append(w.clients, &client{Client: dialed})
-	}
+}
+
+func (w *workload) dialClient(index int) *client {
+	caller := w.network.newCaller(w.addHost(fmt.Sprint("client-", index)), w.users[index%userCount])
+	dialed, err := cowstore.Dial(w.ctx, cowstore.Config{Catalogs: w.catalogAddresses},
+		cowstore.WithRuntime(sched.System, workstationCaller{caller}))
+	require.NoError(w.t, err)
+	w.clients = append(w.clients, &client{Client: dialed})
+	return w.clients[index]
 }
 
 // closeClients first disconnects them, because the release of 10,000 leases is no part of the test.
 func (w *workload) closeClients() {
 	for _, catalog := range w.catalogs {
-		catalog.kill()
+		catalog.killProcess()
 	}
 	var closing sync.WaitGroup
 	for _, closed := range w.clients {
@@ -130,28 +143,33 @@ func (w *workload) closeClients() {
 	closing.Wait()
 }
 
-func (w *workload) createFiles() {
-	for first := 0; first < fileCount; first += filesPerDirectory {
-		_, err := w.clients[0].Update(w.ctx, func(transaction *cowstore.Transaction) (err error) {
-			for index := first; index < first+filesPerDirectory && err == nil; index++ {
-				_, err = transaction.Create(w.ctx, formatPath(index))
+// createFiles commits few files at a time if they have blocks, so that those spread over the partitions.
+func (w *workload) createFiles(creator *client) {
+	batchLength := map[bool]int{false: filesPerDirectory, true: 10}[w.hasBlocks]
+	for first := 0; first < len(w.sizes); first += batchLength {
+		_, err := creator.Update(w.ctx, func(transaction *cowstore.Transaction) (err error) {
+			for index := first; index < first+batchLength && err == nil; index++ {
+				err = w.extendFile(transaction.Create(w.ctx, formatPath(index)))
 			}
 			return err
 		})
 		require.NoError(w.t, err)
 	}
-	for index := range fileCount {
+	for index := range w.sizes {
 		w.idleFiles <- index
 	}
 }
 
 // runOpenLoop starts Poisson arrivals on random clients. Those of one tick of the network start together.
 func (w *workload) runOpenLoop(kind operationKind, random *rand.Rand) {
-	popularity, inFlightCounts := rand.NewZipf(random, 1.1, 1, fileCount-1), make([]atomic.Int32, len(w.clients))
+	popularity := rand.NewZipf(random, 1.1, 1, uint64(len(w.sizes)-1))
+	inFlightCounts, ticksPerSecond := make([]atomic.Int32, len(w.clients)), float64(time.Second/tickInterval)
 	for due := 0.0; sched.Sleep(w.ctx, sched.System, tickInterval) == nil; {
-		for due += *w.loadFactor.Load() * kind.rate * tickInterval.Seconds(); due > 0; due -= random.ExpFloat64() {
+		for due += *w.loadFactor.Load() * w.getRate(kind) / ticksPerSecond; due > 0; due -= random.ExpFloat64() {
 			clientIndex, popularIndex, start := random.IntN(len(w.clients)), int(popularity.Uint64()), time.Now()
-			w.operations.Go(func() {
+			w.operations.Add(1)
+			sched.System.Go(func() {
+				defer w.operations.Done()
 				err := errBacklog
 				if inFlightCounts[clientIndex].Add(1) <= maxClientOperations {
 					err = kind.run(w, w.clients[clientIndex], popularIndex)
@@ -162,6 +180,8 @@ func (w *workload) runOpenLoop(kind operationKind, random *rand.Rand) {
 		}
 	}
 }
+
+func (w *workload) getRate(kind operationKind) float64 { return kind.rate * w.rateFactor }
 
 func (w *workload) recordOperation(kind operationKind, start time.Time, err error) {
 	w.mutex.Lock()
@@ -185,7 +205,14 @@ func (w *workload) openFile(selected *client, index int) error {
 	if reader.Size() < acknowledgedSize {
 		w.t.Errorf("opened %s with size=%d, expected size>=%d", formatPath(index), reader.Size(), acknowledgedSize)
 	}
-	return nil
+	if !w.hasBlocks {
+		return nil
+	}
+	content := make([]byte, contentSize)
+	if _, err = reader.ReadAt(content, 0); err == nil && !bytes.Equal(content, buildContent(reader.Size())) {
+		w.t.Errorf("read %s with size=%d, and content=%x", formatPath(index), reader.Size(), content)
+	}
+	return err
 }
 
 // closeLater shares one timer among the readers of a closeInterval. A bubble's time per step grows with its timers.
@@ -222,7 +249,7 @@ func (w *workload) publishVersion(selected *client, popularIndex int) error {
 	}
 	path, previousPath := fmt.Sprint("/output/", number), selected.output.Swap(nil)
 	_, err := selected.Update(w.ctx, func(transaction *cowstore.Transaction) error {
-		if err := extendFile(transaction.Clone(w.ctx, formatPath(popularIndex), path)); err != nil || previousPath == nil {
+		if err := w.extendFile(transaction.Clone(w.ctx, formatPath(popularIndex), path)); err != nil || previousPath == nil {
 			return err
 		}
 		return transaction.Remove(*previousPath)
@@ -235,7 +262,7 @@ func (w *workload) publishVersion(selected *client, popularIndex int) error {
 
 func (w *workload) publishInPlace(selected *client, index int) error {
 	result, err := selected.Update(w.ctx, func(transaction *cowstore.Transaction) error {
-		return extendFile(transaction.Edit(w.ctx, formatPath(index)))
+		return w.extendFile(transaction.Edit(w.ctx, formatPath(index)))
 	})
 	if err == nil {
 		w.sizes[index].Store(result.Files[0].Size)
@@ -243,9 +270,18 @@ func (w *workload) publishInPlace(selected *client, index int) error {
 	return err
 }
 
-func extendFile(output *cowstore.File, err error) error {
+// buildContent returns the data of each version with the given size.
+func buildContent(size int64) []byte {
+	return bytes.Repeat(binary.BigEndian.AppendUint64(nil, uint64(size)), contentSize/8)
+}
+
+func (w *workload) extendFile(output *cowstore.File, err error) error {
 	if err != nil {
 		return err
 	}
-	return output.Truncate(output.Size() + blockSize)
+	size := output.Size() + blockSize
+	if w.hasBlocks {
+		_, err = output.WriteAt(buildContent(size), 0)
+	}
+	return errors.Join(err, output.Truncate(size))
 }

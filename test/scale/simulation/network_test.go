@@ -17,6 +17,9 @@ const (
 	windowSize = 10
 	// flushBurst is that of package transport.
 	flushBurst = 4
+	// A lost packet is sent again after minRetransmissionTimeout, which doubles with each loss.
+	minRetransmissionTimeout = 200 * time.Millisecond
+	retransmissionTickCount  = 40
 )
 
 // network moves packets between hosts. Only the goroutine of runTicks uses its queues, and those of hosts and streams.
@@ -30,7 +33,9 @@ type network struct {
 
 	now           time.Duration
 	activeStreams []*stream
-	activeHosts   []*host
+	// stalledStreams have lost packets.
+	stalledStreams []*stream
+	activeHosts    []*host
 	// wire has the packets that hosts have sent in each of the last ticks.
 	wire [latencyTickCount][]*packet
 }
@@ -38,26 +43,42 @@ type network struct {
 // host passes every packet that it sends or receives through one FIFO queue.
 type host struct {
 	name string
-	// lifetime ends when the host's process is killed.
-	lifetime context.Context
-	kill     context.CancelFunc
-	listener atomic.Pointer[listener]
-	// isCutOff loses every packet.
-	isCutOff atomic.Bool
+	// lifetime ends when the host's process is killed, and sockets when its peers are told so.
+	lifetime, sockets         context.Context
+	stopProcess, resetSockets context.CancelFunc
+	listener                  atomic.Pointer[listener]
+	// isCutOff loses every packet. isRebooted means that another host has the address, and resets old connections.
+	isCutOff, isRebooted atomic.Bool
+	// handshakeSlotCount is the number of handshakes that it computes at once, unless it is 0.
+	handshakeSlotCount int64
 	// packetCount counts the packets that have left the queue.
 	packetCount atomic.Int64
 
 	queue []*packet
+	// handshakeEnd is when the handshakes that it has accepted will have been computed.
+	handshakeEnd time.Duration
+}
+
+func (h *host) killProcess() {
+	h.stopProcess()
+	h.resetSockets()
 }
 
 // stream is one direction of a connection. Messages that wait for its window or its flush interval share packets.
 type stream struct {
 	source, destination *host
 	flushInterval       atomic.Int64
+	connection          *connection
 
 	waiting       []message
+	isActive      bool
 	inFlightCount int
 	flushDueTime  time.Duration
+	// lost has been waiting since lossTime, and is sent again at retransmissionTime.
+	lost                         []*packet
+	lossTime, retransmissionTime time.Duration
+	// lossCount counts the retransmissions of lost that were lost too.
+	lossCount atomic.Int32
 }
 
 type message struct {
@@ -89,11 +110,19 @@ func (n *network) runTicks(ctx context.Context) {
 		taken, n.outbox = n.outbox, taken[:0]
 		n.mutex.Unlock()
 		for _, sent := range taken {
-			if sent.stream.waiting = append(sent.stream.waiting, sent); len(sent.stream.waiting) == 1 {
-				n.activeStreams = append(n.activeStreams, sent.stream)
-			}
+			sent.stream.waiting = append(sent.stream.waiting, sent)
+			n.activateStream(sent.stream)
 		}
-		n.activeStreams = keepActive(n.activeStreams, n.flushStream)
+		if tick%retransmissionTickCount == 0 {
+			stalled := n.stalledStreams
+			n.stalledStreams = nil
+			stalled = keepActive(stalled, n.retransmitPackets)
+			n.stalledStreams = append(n.stalledStreams, stalled...)
+		}
+		n.activeStreams = keepActive(n.activeStreams, func(flushed *stream) bool {
+			flushed.isActive = flushed.lost == nil && n.flushStream(flushed)
+			return flushed.isActive
+		})
 		wire := &n.wire[tick%latencyTickCount]
 		for _, arrived := range *wire {
 			n.enqueuePacket(arrived.stream.destination, arrived)
@@ -112,6 +141,40 @@ func keepActive[T any](elements []T, step func(T) bool) []T {
 		}
 	}
 	return kept
+}
+
+func (n *network) activateStream(s *stream) {
+	if !s.isActive && len(s.waiting) > 0 {
+		s.isActive, n.activeStreams = true, append(n.activeStreams, s)
+	}
+}
+
+// retransmitPackets reports whether the stream is still stalled.
+func (n *network) retransmitPackets(s *stream) bool {
+	switch {
+	case s.connection.lifetime.Err() != nil || s.source.lifetime.Err() != nil:
+		return false
+	case s == &s.connection.requests && n.now-s.lossTime >= s.connection.getTimeout():
+		s.connection.reset()
+		return false
+	case n.now < s.retransmissionTime:
+		return true
+	case s.destination.isRebooted.Load() && !s.source.isCutOff.Load():
+		s.connection.reset()
+		return false
+	case s.source.isCutOff.Load() || s.destination.isCutOff.Load():
+		s.retransmissionTime = n.now + minRetransmissionTimeout<<s.lossCount.Add(1)
+		return true
+	}
+	lost := s.lost
+	s.lost = nil
+	s.lossCount.Store(0)
+	for _, resent := range lost {
+		resent.isSent = false
+		n.enqueuePacket(s.source, resent)
+	}
+	n.activateStream(s)
+	return false
 }
 
 // flushStream reports whether messages are still waiting.
@@ -136,7 +199,11 @@ func (n *network) flushStream(s *stream) bool {
 }
 
 func (n *network) enqueuePacket(target *host, added *packet) {
-	if target.isCutOff.Load() {
+	if s := added.stream; target.isCutOff.Load() || s.lost != nil {
+		if s.lost = append(s.lost, added); len(s.lost) == 1 {
+			s.lossTime, s.retransmissionTime = n.now, n.now+minRetransmissionTimeout
+			n.stalledStreams = append(n.stalledStreams, s)
+		}
 		return
 	}
 	if target.queue = append(target.queue, added); len(target.queue) == 1 {
@@ -154,7 +221,7 @@ func (n *network) serveQueue(served *host, wire *[]*packet) bool {
 		}
 		next.stream.inFlightCount--
 		for _, received := range next.messages {
-			if served.lifetime.Err() == nil {
+			if served.lifetime.Err() == nil && next.stream.connection.lifetime.Err() == nil {
 				received.deliver()
 			}
 		}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -17,18 +18,19 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 var (
-	clientCount  = flag.Int("clients", 10_000, "number of clients")
-	serverCount  = flag.Int("servers", 1200, "number of block servers")
+	sizePercent  = flag.Int("size-percent", 0, "share of the target's size and rates, or 0 for each test's own")
+	hasBlocks    = flag.Bool("blocks", false, "write and read blocks in the test of the overload too")
 	catalogCount = flag.Int("catalogs", 5, "number of catalog replicas")
-	proxyCount   = flag.Int("proxies", 16, "number of proxies")
+	proxyCount   = flag.Int("proxies", 32, "number of proxies at full size")
 	// The hosts of journal/full-size-baseline.md passed 130,000 segments a second, of which a quarter carried no data.
 	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
 	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of four times the load, or 0")
-	recoverySeconds = flag.Int64("recovery-seconds", 3, "time after a fault or an overload until the limits must hold")
+	recoverySeconds = flag.Int64("recovery-seconds", 2, "time after a fault or an overload until the limits must hold")
 	faultName       = flag.String("fault", "kill-leader", "one of "+fmt.Sprint(slices.Sorted(maps.Keys(faults))))
 	printsLog       = flag.Bool("print-log", false, "print the log messages of the nodes")
 
@@ -44,16 +46,26 @@ type phase struct {
 	downCount     int
 }
 
-func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
-	require.Contains(t, faults, *faultName)
+// runWorkload runs test on percent of the target's size, unless a flag overrides it.
+func runWorkload(
+	t *testing.T, percent int, hasBlocks bool, newDisk func() *storetest.Disk, test func(*testing.T, *workload),
+) {
+	percent = cmp.Or(*sizePercent, percent)
 	// The goroutines of one instant keep few cores busy, and further threads would only spin.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 4)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+percent/30)))
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	synctest.Test(t, func(t *testing.T) {
-		w := startWorkload(startCluster(t))
-		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
-		idle := w.runPhase("idle", 2, 0)
-		w.runPhase("start", 2, 0.25)
+		test(t, startWorkload(startCluster(t, clusterSize{
+			clientCount: 100 * percent, serverCount: 12 * percent, proxyCount: max(*proxyCount*percent/100, rackCount),
+			rateFactor: float64(percent) / 100, hasBlocks: hasBlocks,
+		}, newDisk)))
+	})
+}
+
+func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
+	require.Contains(t, faults, *faultName)
+	runWorkload(t, 100, *hasBlocks, storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
+		start := w.runPhase("all clients start", *recoverySeconds, 1)
 		steady := w.runPhase("steady", 1, 1)
 		// The operations that are in flight at the fault belong to this phase.
 		beforeFault := w.runPhase("before fault", 1, 1)
@@ -67,25 +79,19 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 		}
 		drain := w.runPhase("drain", 3, 0)
 		w.stopOperations()
-		w.logTimeline(idle.end, drain.start)
+		w.logTimeline(start.start, drain.start)
 
+		w.checkLimits(normalPhases...)
+		w.checkFailures(start.start, start.end)
+		w.checkFailures(beforeFault.start, faulty.end)
 		for _, kind := range operationKinds {
-			for _, normal := range normalPhases {
-				sum := w.timeline.SumSeconds(kind.name, normal.start, normal.end)
-				assert.LessOrEqual(t, float64(sum.FailedCount), kind.rate/1000, "failures of kind=%s in %+v", kind.name, normal)
-				assert.LessOrEqual(t, sum.Latencies.GetPercentile(99), kind.latencyLimit,
-					"p99 of kind=%s in %+v", kind.name, normal)
-			}
-			sum := w.timeline.SumSeconds(kind.name, beforeFault.start, faulty.end)
-			assert.LessOrEqual(t, float64(sum.FailedCount), 60*kind.rate/1000,
-				"failures of kind=%s around the fault, against 0.1%% of a minute's operations", kind.name)
 			for second := overload.start; second < overload.end; second++ {
 				timelyCount := countTimely(w.timeline.SumSeconds(kind.name, second, second+1), kind.latencyLimit)
-				assert.GreaterOrEqual(t, float64(timelyCount), kind.rate,
+				assert.GreaterOrEqual(t, float64(timelyCount), w.getRate(kind),
 					"successes of kind=%s within its limit in second=%d of the overload", kind.name, second-overload.start)
 			}
 		}
-		for _, stable := range append(normalPhases, overload, recovery, drain) {
+		for _, stable := range append(normalPhases, start, overload, recovery, drain) {
 			expectedDownCount := 0
 			if stable.start > faulty.start {
 				expectedDownCount = faultyCount
@@ -94,6 +100,27 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 			assert.Equal(t, expectedDownCount, stable.downCount, "down nodes in %+v", stable)
 		}
 	})
+}
+
+// checkLimits requires the target's latencies and share of successes in each phase.
+func (w *workload) checkLimits(phases ...phase) {
+	for _, kind := range operationKinds {
+		for _, normal := range phases {
+			sum := w.timeline.SumSeconds(kind.name, normal.start, normal.end)
+			assert.LessOrEqual(w.t, float64(sum.FailedCount), w.getRate(kind)*float64(normal.end-normal.start)/1000,
+				"failures of kind=%s in %+v", kind.name, normal)
+			assert.LessOrEqual(w.t, sum.Latencies.GetPercentile(99), kind.latencyLimit,
+				"p99 of kind=%s in %+v", kind.name, normal)
+		}
+	}
+}
+
+// checkFailures allows 0.1% of a minute's operations between two Unix times.
+func (w *workload) checkFailures(start, end int64) {
+	for _, kind := range operationKinds {
+		assert.LessOrEqual(w.t, float64(w.timeline.SumSeconds(kind.name, start, end).FailedCount), 60*w.getRate(kind)/1000,
+			"failures of kind=%s from second=%d to %d", kind.name, start, end)
+	}
 }
 
 // runPhase logs the packets and the requests of the catalog replicas.
@@ -118,7 +145,7 @@ func (w *workload) runPhase(name string, seconds int64, loadFactor float64) phas
 		packetRates = append(packetRates, fmt.Sprint(counted.name, "=", counted.packetCount.Load()/seconds))
 	}
 	for method, count := range w.catalogRequestCounts.Range {
-		if rate := count.(*atomic.Int64).Load() / seconds; rate >= 20 {
+		if rate := count.(*atomic.Int64).Load() / seconds; float64(rate) >= 20*w.rateFactor {
 			requestRates = append(requestRates, fmt.Sprint(method, "=", rate))
 		}
 	}
