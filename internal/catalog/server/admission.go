@@ -27,8 +27,6 @@ const (
 	// largeCommitCapacity bounds the operations that precede a small commit in the log, unless one commit has more.
 	largeCommitCapacity = 2000
 	maxWaitingLargeCost = 1 << 21
-	// maxLargeCommitPause keeps 64 of the largest commits within a client's default timeout.
-	maxLargeCommitPause = 150 * time.Millisecond
 )
 
 // admission has a queue for each kind of request whose rate follows the clients' load. Renewals, resolutions,
@@ -40,6 +38,7 @@ type admission struct {
 	merges *flow.Queue
 	// largeCommits is FIFO for each user and sheds nothing for its delay, because each may follow a long upload.
 	largeCommits *flow.Queue
+	pauses       pausePolicy
 	// holdsTurn reports whether the transaction of ctx's peer holds a turn.
 	holdsTurn func(ctx context.Context, transaction uint64) bool
 }
@@ -112,29 +111,4 @@ func (a *admission) classifyCommit(ctx context.Context, request *flow.Request, b
 	if a.holdsTurn(ctx, transaction) {
 		request.Cost, request.Priority = loggedCost, flow.PriorityHigh
 	}
-}
-
-// serveLargeCommit keeps its cost for as long again as the commit took, if small commits arrived meanwhile. In that
-// pause the slowest replica catches up, so that its reads do not wait for one large commit after the other.
-func (a *admission) serveLargeCommit(
-	ctx context.Context, request flow.Request, commit func(context.Context) (rpc.Message, error),
-) (rpc.Message, error) {
-	// The wait, and the commit's own latency, must not hold a credit that small commits could use.
-	flow.GetTicket(ctx).Suspend()
-	ticket, err := a.largeCommits.Acquire(ctx, request)
-	if err != nil {
-		return rpc.Message{}, err
-	}
-	startTime, smallCount := a.scheduler.Now(), a.commits.GetStatistics().AdmittedCount
-	response, err := commit(flow.WithTicket(ctx, ticket))
-	if a.commits.GetStatistics().AdmittedCount == smallCount {
-		ticket.Release()
-		return response, err
-	}
-	pause := min(a.scheduler.Now()-startTime, maxLargeCommitPause)
-	a.scheduler.Go(func() {
-		a.scheduler.Wait(context.Background(), nil, pause)
-		ticket.Release()
-	})
-	return response, err
 }
