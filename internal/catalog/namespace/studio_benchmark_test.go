@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -24,8 +25,11 @@ const (
 	publishesPerRenewal  = 4
 	pinsPerRenewal       = 20
 	publishesPerTaskRun  = 100
-	publishesPerEpoch    = 10_000
+	maxOutputCount       = 10_000
 )
+
+// At 6,000 publishes a second, -epoch-publishes=90000 purges a version after about a minute, as a full-size run does.
+var epochPublishCount = flag.Int("epoch-publishes", 10_000, "publishes in each epoch of BenchmarkStudioLog")
 
 // endCycleCommand stands for the garbage collector's commands.
 var endCycleCommand = state.NewCommand[protocol.Empty, protocol.Empty](250, "EndCycle")
@@ -95,7 +99,7 @@ func (l *studioLog) addPublish() {
 		return
 	}
 	operations := []*protocol.Operation{newPatch(formatStudioPath("output", l.publishCount), source, source.Root.Size)}
-	if len(l.outputs) >= publishesPerEpoch {
+	if len(l.outputs) >= maxOutputCount {
 		operations, l.outputs = append(operations, newRemove(l.outputs[0].Path, false)), l.outputs[1:]
 	}
 	l.outputs = append(l.outputs, l.addCommit(sender, operations...)[0])
@@ -124,7 +128,7 @@ func (l *studioLog) generateCommands(publishCount int) (commands [][]byte) {
 		if l.publishCount%publishesPerTaskRun == 0 {
 			l.addCommand(runTasksCommand.Encode(&catalogpb.RunTasks{RowLimit: taskBatchRowCount}))
 		}
-		if l.publishCount%publishesPerEpoch == 0 {
+		if l.publishCount%*epochPublishCount == 0 {
 			l.addCommand(advanceEpochCommand.Encode(&catalogpb.AdvanceEpoch{FromEpoch: l.epoch, MinimumObservedEpoch: l.epoch}))
 			l.addCommand(endCycleCommand.Encode(&protocol.Empty{}))
 			l.epoch++
@@ -158,11 +162,13 @@ func readClock(b *testing.B, clockID int32) time.Duration {
 func BenchmarkStudioLog(b *testing.B) {
 	alice := newBenchmarkClient(b)
 	endCycleCommand.Register(alice.machine, func(tx *state.Tx, empty *protocol.Empty) (*protocol.Empty, error) {
-		TrimDirty(tx, FreezeDirty(tx))
+		cycle := FreezeDirty(tx)
+		TrimDirty(tx, cycle)
+		SetMarkingRevision(tx, cycle%2*tx.Revision())
 		return empty, nil
 	})
 	log := newStudioLog(b, alice)
-	replayCommands(alice.machine, log.generateCommands(purgeEpochs*publishesPerEpoch))
+	replayCommands(alice.machine, log.generateCommands(purgeEpochs**epochPublishCount))
 	require.NoError(b, alice.machine.Sync())
 	b.Run("Replay", func(b *testing.B) {
 		commands := log.generateCommands(b.N)
@@ -177,6 +183,6 @@ func BenchmarkStudioLog(b *testing.B) {
 		b.StopTimer()
 		require.Equal(b, log.lastID, query(alice.fixture, lastID.Get), "a commit was refused")
 		taskCount := countRows(alice.fixture, purgeQueue.tasks) + countRows(alice.fixture, changeTasks)
-		require.Less(b, taskCount, 2*purgeEpochs*publishesPerEpoch, "purges lag")
+		require.Less(b, taskCount, 2*purgeEpochs**epochPublishCount, "purges lag")
 	})
 }
