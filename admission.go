@@ -53,9 +53,21 @@ func (r *Reader) admitRead() (context.Context, *admission.Permit, error) {
 	return ctx, permit, err
 }
 
+// finishPermit ends an operation of size bytes. The latency of one that a proxy admits does not lower the client's
+// limit: the few that wait in the proxy's queue would hold back the new ones, which it serves first.
+func (c *Client) finishPermit(permit *admission.Permit, size int64, targetLatency time.Duration, err error) {
+	if c.blocks.IsAdmittedByProxy(size) {
+		permit.Release()
+	} else {
+		permit.Finish(targetLatency, err)
+	}
+}
+
 // admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
 type admittedWriter struct {
+	client    *Client
 	output    io.Writer
+	length    int64
 	permit    *admission.Permit
 	operation *retry.Operation
 }
@@ -68,7 +80,7 @@ func (w *admittedWriter) Write(p []byte) (int, error) {
 
 func (w *admittedWriter) finishPermit(err error) {
 	if w.permit != nil {
-		w.permit.Finish(targetReadLatency, err)
+		w.client.finishPermit(w.permit, w.length, targetReadLatency, err)
 		w.permit = nil
 	}
 }

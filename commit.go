@@ -50,7 +50,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 			result, err = t.commitOperations(ctx)
 		}
 	}
-	permit.Finish(targetCommitLatency, err)
+	t.client.finishPermit(permit, t.upload.GetOfferedBytes(), targetCommitLatency, err)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

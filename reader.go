@@ -105,7 +105,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
 		}
 		count, err := r.content.ReadAt(ctx, p, offset)
 		r.readBytes.Add(int64(count))
-		permit.Finish(targetReadLatency, err)
+		r.client.finishPermit(permit, int64(len(p)), targetReadLatency, err)
 		return count, err
 	})
 }
@@ -139,7 +139,7 @@ func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) 
 		if err != nil {
 			return 0, err
 		}
-		output := &admittedWriter{w, permit, retry.GetOperation(ctx)}
+		output := &admittedWriter{r.client, w, min(length, r.Size()-offset), permit, retry.GetOperation(ctx)}
 		count, err := r.content.WriteRange(ctx, output, offset, length)
 		r.readBytes.Add(count)
 		output.finishPermit(err)

@@ -92,10 +92,15 @@ func (b *Budget) refundRetry() {
 }
 
 // TakeTokens reports whether the budget has paid cost, which is that of a hedge or a rewrite. It does not wait.
-func (b *Budget) TakeTokens(cost Cost) bool {
+func (b *Budget) TakeTokens(cost Cost) bool { return b.takeTokensAbove(cost, 0) }
+
+// TakeSpareTokens is TakeTokens that leaves enough for the failovers after the loss of a proxy.
+func (b *Budget) TakeSpareTokens(cost Cost) bool { return b.takeTokensAbove(cost, failoverReserve) }
+
+func (b *Budget) takeTokensAbove(cost, reserve Cost) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.tokens < cost {
+	if b.tokens < cost+reserve {
 		return false
 	}
 	b.tokens -= cost

@@ -78,11 +78,11 @@ func (l *ledger) computeDiscount(put charge, size int64) (byteCount int64) {
 	return byteCount
 }
 
-// listTransactions returns the sorted open transactions of the selected accounts.
-func (l *ledger) listTransactions(isSelected func(account) bool) (transactions []uint64) {
+// listTransactions returns the sorted open transactions.
+func (l *ledger) listTransactions() (transactions []uint64) {
 	l.mutex.Lock()
 	for entry := range l.bytesByCharge {
-		if !entry.isAborted && isSelected(entry.account) {
+		if !entry.isAborted {
 			transactions = append(transactions, entry.transaction)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -22,8 +23,8 @@ import (
 )
 
 const (
-	pruneInterval  = 10 * time.Second
-	pruneBatchSize = 16_384
+	minPruneInterval, pruneInterval = 250 * time.Millisecond, 10 * time.Second
+	pruneBatchSize                  = 16_384
 	// For a transaction of at most smallTransactionSize bytes on a store, half of the user's aborted bytes count.
 	smallTransactionSize = 1 << 20
 )
@@ -43,12 +44,19 @@ type Options struct {
 type Limiter struct {
 	options Options
 	ledger  ledger
+
+	// startedCount numbers the prunings that puts have caused. pruning guards the fields after it.
+	startedCount   atomic.Uint64
+	pruning        *sched.Semaphore
+	succeededCount uint64
+	nextPruneTime  time.Duration
 }
 
 // InstallLimiter puts a Limiter in front of mux's PutBlocks and ReservePut, and adds GetUncommittedBytes.
 func InstallLimiter(mux *rpc.Mux, options Options) *Limiter {
 	limiter := &Limiter{
 		options: options, ledger: ledger{bytesByCharge: map[charge]int64{}, bytesByAccount: map[account]int64{}},
+		pruning: sched.NewSemaphore(options.Scheduler, 1), nextPruneTime: options.Scheduler.Now(),
 	}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		if method != protocol.PutBlocks.Descriptor && method != protocol.ReservePut.Descriptor {
@@ -117,8 +125,7 @@ func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, put charge, size
 	if err := l.checkLimit(target, keptBytes); !errors.Is(err, errcode.NoSpace) {
 		return err
 	}
-	isCounted := func(other account) bool { return other == target || other == account{unknownUser, target.store} }
-	if err := l.pruneLedger(ctx, isCounted); err != nil {
+	if err := l.awaitPruning(ctx); err != nil {
 		return err
 	}
 	return l.checkLimit(target, keptBytes-l.ledger.computeDiscount(put, size))
@@ -135,9 +142,32 @@ func (l *Limiter) checkLimit(target account, keptBytes int64) error {
 	return err
 }
 
-// pruneLedger drops the committed transactions of the selected accounts, and all swept ones.
-func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool) error {
-	for batch := range slices.Chunk(l.ledger.listTransactions(isSelected), pruneBatchSize) {
+// awaitPruning returns after a pruneLedger that began during the call. Concurrent callers share one, because on a full
+// cluster every put needs it.
+func (l *Limiter) awaitPruning(ctx context.Context) error {
+	scheduler, arrivalCount := l.options.Scheduler, l.startedCount.Load()
+	if err := l.pruning.Acquire(ctx); err != nil {
+		return convertCatalogError(err)
+	}
+	defer l.pruning.Release()
+	if l.succeededCount > arrivalCount {
+		return nil
+	}
+	if err := sched.Sleep(ctx, scheduler, l.nextPruneTime-scheduler.Now()); err != nil {
+		return convertCatalogError(err)
+	}
+	l.nextPruneTime = scheduler.Now() + minPruneInterval
+	count := l.startedCount.Add(1)
+	err := l.pruneLedger(ctx)
+	if err == nil {
+		l.succeededCount = count
+	}
+	return err
+}
+
+// pruneLedger drops the committed and the swept transactions.
+func (l *Limiter) pruneLedger(ctx context.Context) error {
+	for batch := range slices.Chunk(l.ledger.listTransactions(), pruneBatchSize) {
 		request := &protocol.TransactionList{Transactions: batch}
 		closed, err := catalogclient.Call(ctx, l.options.Catalog, protocol.ListClosedTransactions, request)
 		if err := convertCatalogError(err); err != nil {
@@ -164,10 +194,8 @@ func convertCatalogError(err error) error {
 	return errcode.Unavailable.Errorf("the block server could not check the upload with the catalog: %s", err.Error())
 }
 
-func selectAllAccounts(account) bool { return true }
-
 func (l *Limiter) getUncommittedBytes(ctx context.Context, _ *protocol.Empty) (*protocol.UncommittedBytes, error) {
-	err := l.pruneLedger(ctx, selectAllAccounts)
+	err := l.pruneLedger(ctx)
 	return &protocol.UncommittedBytes{BytesByLease: l.ledger.sumByLease()}, err
 }
 
@@ -193,6 +221,6 @@ func (l *Limiter) Run(ctx context.Context) {
 		if recovered = stores; sched.Sleep(ctx, l.options.Scheduler, pruneInterval) != nil {
 			return
 		}
-		_ = l.pruneLedger(ctx, selectAllAccounts) // The next interval repeats it.
+		_ = l.pruneLedger(ctx) // The next interval repeats it.
 	}
 }

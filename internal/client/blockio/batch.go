@@ -21,8 +21,9 @@ type Upload struct {
 	transaction block.TransactionID
 	leaseToken  []byte
 	// issuedCount only grows, also when a put fails, so no ID is ever given to a second content (R1).
-	issuedCount atomic.Uint64
-	spreader    storeSpreader
+	issuedCount  atomic.Uint64
+	offeredBytes atomic.Int64
+	spreader     storeSpreader
 	// isAdmitted means that all members have reserved one of the transaction's puts. The others are later steps.
 	isAdmitted atomic.Bool
 	// isAdmittedByProxy means the same for a proxy, which has served one of its requests.
@@ -53,6 +54,9 @@ func (u *Upload) Transaction() block.TransactionID { return u.transaction }
 
 // HasBlocks reports whether a server may hold a block of the transaction.
 func (u *Upload) HasBlocks() bool { return u.issuedCount.Load() > 0 }
+
+// GetOfferedBytes returns the size of all batches that have been built, whether or not they were stored.
+func (u *Upload) GetOfferedBytes() int64 { return u.offeredBytes.Load() }
 
 // CountBlocks returns the number of block IDs that the transaction has used.
 func (u *Upload) CountBlocks() uint64 { return u.issuedCount.Load() }
@@ -112,6 +116,7 @@ func (u *Upload) buildBatch(family block.FamilyID, route *protocol.Route, build 
 	case u.issuedCount.Load() > math.MaxUint32:
 		return nil, errcode.LimitExceeded.Errorf("transaction %d has used all of its block IDs", u.transaction)
 	}
+	u.offeredBytes.Add(int64(batch.size))
 	return batch, nil
 }
 

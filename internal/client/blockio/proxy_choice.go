@@ -24,6 +24,8 @@ const (
 	burstSize       = 8 << 20
 	burstTime       = burstSize * time.Second / busyRate
 	requestOverhead = 32 << 10
+	// An operation from maxPacedSize on counts against the client's own concurrency limit, also if it uses a proxy.
+	maxPacedSize = 1 << 20
 	// After each maxProxyFailureCount failures through a proxy, a request is tried directly: the proxy may be cut off.
 	maxProxyFailureCount = 2
 	// Such tries start bypassInterval apart unless they succeed. After an outage of the block servers, all waiting
@@ -56,6 +58,11 @@ func (c *Client) isQuiet() bool {
 	now, chooser := c.scheduler.Now(), &c.chooser
 	return c.usesProxies && time.Duration(chooser.drainTime.Load())-now < burstTime &&
 		(chooser.bypassCount.Load() < maxBypassCount || now-time.Duration(chooser.bypassTime.Load()) >= suspensionTime)
+}
+
+// IsAdmittedByProxy reports whether a proxy's queues pace an operation of size bytes, which holds little memory.
+func (c *Client) IsAdmittedByProxy(size int64) bool {
+	return size < maxPacedSize && c.isQuiet() && c.catalog.GetProxy() != ""
 }
 
 // recordDirectSuccess follows a direct try of a request.

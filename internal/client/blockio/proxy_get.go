@@ -48,7 +48,8 @@ func (d *download) tryProxy(call *retry.Call) (*buffer.Buffer, error) {
 	err := client.tryProxy(d.ctx, call, d.getDeadline(), isLaterStep,
 		func(ctx context.Context, address string, timeout time.Duration) (err error) {
 			request.Timeout = int64(timeout)
-			response, payload, err = protocol.ProxyGet.CallWithPayload(ctx, client.caller, address, request, nil)
+			response, payload, err = protocol.ProxyGet.CallWithPayload(
+				ctx, client.catalog.GetHedgingCaller(), address, request, nil)
 			return err
 		})
 	if err = cmp.Or(err, response.GetError().Decode()); err != nil {

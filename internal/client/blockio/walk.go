@@ -138,7 +138,8 @@ func (w *treeWalk) tryProxy(
 	err := w.client.tryProxy(ctx, call, deadline, false,
 		func(ctx context.Context, address string, timeout time.Duration) (err error) {
 			request.Timeout = int64(timeout)
-			response, payload, err = protocol.WalkTree.CallWithPayload(ctx, w.client.caller, address, request, nil)
+			response, payload, err = protocol.WalkTree.CallWithPayload(
+				ctx, w.client.catalog.GetHedgingCaller(), address, request, nil)
 			return err
 		})
 	if err != nil {

@@ -30,6 +30,7 @@ type Client struct {
 	proxies   *proxySelector
 	// essentialGate has the leases, watches and probes, which a refusal of operations must not delay.
 	operationGate, essentialGate *fallbackGate
+	hedger                       *proxyHedger
 	// reads is nil unless the Client is a proxy's own.
 	reads   *readRouter
 	retries *retry.Budget
@@ -59,6 +60,7 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	prober := &proxyProber{scheduler: scheduler, caller: caller, probeLeader: c.probeLeader}
 	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
 	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged, c.operationGate, c.essentialGate)
+	c.hedger = newProxyHedger(c)
 	return c
 }
 
@@ -118,7 +120,7 @@ func callWithRetries[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request, isMutation bool,
 ) (response *Response, isAmbiguous bool, err error) {
 	call := client.newCall(method.Descriptor, isMutation, func(ctx context.Context, address string) (err error) {
-		response, err = method.Call(ctx, client.caller, address, request)
+		response, err = method.Call(ctx, client.hedger, address, request)
 		return err
 	})
 	err = call.run(ctx)
