@@ -41,7 +41,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 		"if change.Before == nil || change.After.GetType() == directoryType { continue }; if change.Before.GetType() ==",
 	},
 	{"grant-ignores-mark", copiesFile, "[]uint64{c.userKey, ", "[]uint64{"},
-	{"hidden-entry-is-absent", cacheFile, " || parent.hidesEntries", ""},
+	{"hidden-entry-is-absent", cacheFile, "entry == nil && hidesEntries", "entry == nil && hidesEntries && false"},
 	{"copy-without-lease", holderFile, "s != nil && startTime < s.leaseEnd", "s != nil"},
 	{"lapsed-grant-covers-call", holderFile, "awaited == nil || startTime >=", "" +
 		"awaited != nil { sched.RunUnlocked(&h.mutex, func() { h.options.Scheduler.Wait(ctx, awaited.done, time.Second) });" +

@@ -7,12 +7,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/lru"
@@ -83,7 +81,8 @@ func (c *Cache) Close() {
 }
 
 // LookUp returns the entry with name in a directory, or with an empty name the directory's own. It is as the result of
-// protocol.Lookup, without WriteAccess. The error is errcode.NotFound, ErrUncached or that of an outage.
+// protocol.Lookup, without WriteAccess, and the caller must not modify it. The error is
+// errcode.NotFound, ErrUncached or that of an outage.
 func (c *Cache) LookUp(ctx context.Context, directory uint64, name string) (*protocol.FileInfo, error) {
 	if c.lease != nil && !c.lease.CoverCall(ctx) {
 		return nil, ErrUncached
@@ -92,31 +91,37 @@ func (c *Cache) LookUp(ctx context.Context, directory uint64, name string) (*pro
 		return c.readAttributes(ctx, query{directory: directory})
 	}
 	var entry *protocol.DirectoryEntry
-	var parent directoryCopy
+	var parentPath string
+	var hidesEntries bool
 	err := c.useCopy(ctx, query{directory: directory, name: name, length: lookupLength}, func(found *directoryCopy) {
 		if index, exists := found.searchEntries(name); exists {
 			entry = found.entries[index]
 		}
-		parent = *found
+		parentPath, hidesEntries = found.directory.Path, found.hidesEntries
 	})
 	switch {
 	case err != nil:
 		return nil, err
+	case entry == nil && hidesEntries:
+		return nil, ErrUncached
 	case entry == nil:
-		return nil, explainAbsence(&parent, name)
+		return nil, explainAbsence(joinPath(parentPath, name))
 	case entry.Subdirectory == 0 || c.lease == nil:
-		return decodeEntry(parent.directory.Path, entry)
+		return decodeEntry(parentPath, entry)
 	}
 	file, err := c.readAttributes(ctx, query{directory: entry.Subdirectory, parent: directory, name: name})
-	if err == nil && file.Path != path.Join(parent.directory.Path, name) {
+	if err == nil && file.Path != joinPath(parentPath, name) {
 		return nil, ErrUncached // It has been renamed during the call.
 	}
 	return file, err
 }
 
-func explainAbsence(parent *directoryCopy, name string) error {
-	absentPath, err := limits.CleanPath(path.Join(parent.directory.Path, name))
-	if err != nil || parent.hidesEntries {
+// joinPath is path.Join for a clean directory and one component.
+func joinPath(directory, name string) string { return strings.TrimSuffix(directory, "/") + "/" + name }
+
+// explainAbsence leaves an invalid path to the catalog, which has the exact error.
+func explainAbsence(absentPath string) error {
+	if cleaned, err := limits.CleanPath(absentPath); err != nil || cleaned != absentPath {
 		return ErrUncached
 	}
 	return errcode.NotFound.Errorf("%q does not exist", absentPath)
@@ -125,13 +130,13 @@ func explainAbsence(parent *directoryCopy, name string) error {
 func decodeEntry(directoryPath string, entry *protocol.DirectoryEntry) (*protocol.FileInfo, error) {
 	file := &protocol.FileInfo{}
 	err := protocodec.DecodeMessage(entry.File, file)
-	file.Path = path.Join(directoryPath, entry.Name)
+	file.Path = joinPath(directoryPath, entry.Name)
 	return file, err
 }
 
 func (c *Cache) readAttributes(ctx context.Context, q query) (file *protocol.FileInfo, err error) {
 	err = c.useCopy(ctx, q, func(found *directoryCopy) { file = found.directory })
-	return proto.CloneOf(file), err
+	return file, err
 }
 
 // ListPage returns a page of protocol.ListDirectory, whose tokens it shares. The attributes of subdirectories may be
