@@ -9,7 +9,8 @@ settings=(block_size=64KiB epoch_interval=2s lease_ttl=30s retention=5s grace_pe
   repair_delay=90s)
 # A deleted version stays a root for at most retention + 2 * lease_ttl.
 purge_delay_s=65
-garbage_deadline_s=120
+# The promised 24 hours, on the scale on which the settings add up to 90 s instead of 9.5 hours.
+garbage_deadline_s=227
 sample_interval_s=5
 
 user_count=3

@@ -222,7 +222,11 @@ func purgeVersion(tx *state.Tx, version uint64, row *catalogpb.Version) {
 		return
 	}
 	versions.Delete(tx, key)
-	MarkDirty(tx, block.FamilyID(row.Family))
+	cause := HasPurgedVersions
+	if row.IsRetiredEarly {
+		cause = RequiresWholeMark
+	}
+	putDirtyRow(tx, block.FamilyID(row.Family), cause)
 	rootKey := state.NewKey(row.Family, version)
 	if markingRevision.Get(tx) == 0 {
 		versionRoots.Delete(tx, rootKey)

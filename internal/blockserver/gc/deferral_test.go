@@ -1,0 +1,73 @@
+package gc_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/gctest"
+)
+
+// runLargeFamily calls test with the original of a large family and a patched version, just after a complete cycle.
+func runLargeFamily(t *testing.T, test func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File)) {
+	options := gctest.Options{ServerCount: 4, MaxShardVersions: 4, Settings: []string{"cycle_interval=1m"}}
+	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
+		original := cluster.CreateFile("/original", 20)
+		cluster.CloneFile(original, "/clones", 2*options.MaxShardVersions)
+		patched := cluster.PatchFile(original, "/patched", 3)
+		cluster.RunCycle()
+		test(t, cluster, original, patched)
+	})
+}
+
+func waitForPeriodicCycles(cluster *gctest.Cluster, cycleCount uint64) {
+	cluster.WaitForSweep(cluster.GetStatus().ReleasedCycle + cycleCount)
+}
+
+func TestPurgeInALargeFamilyWaitsForTheSixthCycle(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		small := cluster.CreateFile("/small", 5)
+		waitForPeriodicCycles(cluster, 1)
+		cluster.PurgeFiles(patched, small)
+		waitForPeriodicCycles(cluster, 4)
+		cluster.RequireBlocks(original, patched)
+		waitForPeriodicCycles(cluster, 1)
+		cluster.RequireBlocks(original)
+	})
+}
+
+func TestRequestedCycleDefersNoPurge(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		cluster.PurgeFiles(patched)
+		waitForPeriodicCycles(cluster, 1)
+		cluster.RequireBlocks(original, patched)
+		cluster.RunCycle()
+		cluster.RequireBlocks(original)
+	})
+}
+
+// The sweep tests the blocks of the new version's transaction, and only the clone references them.
+func TestDeferringCycleKeepsTheCloneOfAPurgedNewVersion(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		cloned, discarded := cluster.PatchFile(original, "/cloned", 2), cluster.PatchFile(original, "/discarded", 2)
+		cluster.CloneFile(cloned, "/copy", 1)
+		cluster.PurgeFiles(cloned, discarded, patched)
+		completeCycle := cluster.GetStatus().ReleasedCycle
+		waitForPeriodicCycles(cluster, 1)
+		require.Equal(t, completeCycle+1, cluster.GetStatus().ReleasedCycle)
+		cluster.RequireBlocks(original, patched, cloned)
+	})
+}
+
+func TestServerThatMissedTheCompleteCycleSweepsItsPurges(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		cluster.PurgeFiles(patched)
+		waitForPeriodicCycles(cluster, 2)
+		cluster.Servers[0].Stop()
+		cluster.RunCycle()
+		cluster.Servers[0].RequireBlocks(original, patched)
+		cluster.Servers[0].Start()
+		waitForPeriodicCycles(cluster, 1)
+		cluster.RequireBlocks(original)
+	})
+}
