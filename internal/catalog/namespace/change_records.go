@@ -66,7 +66,7 @@ func (b *recordBuilder) release() {
 	clear(b.changes[:len(b.Changes)])
 	b.ChangeRecord = catalogpb.ChangeRecord{
 		EndedEntries: b.EndedEntries[:0], EndedLocations: b.EndedLocations[:0], DeletedEntries: b.DeletedEntries[:0],
-		SupersededVersions: b.SupersededVersions[:0], Changes: b.Changes[:0],
+		SupersededVersions: b.SupersededVersions[:0], Changes: b.Changes[:0], EntryStarts: b.EntryStarts[:0],
 	}
 	b.itemCount, b.keys = 0, b.keys[:0]
 	recordBuilders.Put(b)

@@ -73,7 +73,7 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 		e.findCharge(file.Owner).addedBytes += int64(measureMetadata(file))
 	}
 	if file.Type == fileType {
-		insertVersion(e.tx, file, 0)
+		insertVersion(e.tx, e.level, file, 0)
 	}
 	return file
 }
@@ -81,18 +81,19 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 // defaultDirectory is a template for newInode.
 var defaultDirectory = &protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]}
 
-// addVersion supersedes file's version, which was last current at path, with a new one that has root. That
-// is known to use sharedBytes of the superseded version.
-func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root, sharedBytes uint64) {
+// addVersion supersedes the version of target's file, which was last current at path, with a new one that has root.
+// That is known to use sharedBytes of the superseded version.
+func (e *editor) addVersion(target *resolvedPath, path string, root *protocol.Root, sharedBytes uint64) {
+	file := target.file
 	if bytes.Equal(root.Pointer, file.Root.Pointer) {
 		sharedBytes = root.Size
 	}
-	e.supersedeVersion(file, path, sharedBytes)
+	e.supersedeVersion(target, path, sharedBytes)
 	previousVersion := file.Version
 	file.Version, file.Root = lastID.Increment(e.tx), root
 	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time
 	e.stampVersion(file)
-	insertVersion(e.tx, file, previousVersion)
+	insertVersion(e.tx, e.level, file, previousVersion)
 }
 
 // createParents prepares for a new entry at target: it creates missing ancestors and touches the last existing one.

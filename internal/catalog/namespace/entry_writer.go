@@ -29,10 +29,15 @@ type entryWriter struct {
 	historyBytes uint64
 	// hasOtherThanRemovals is true once a change has a kind other than Change_REMOVED.
 	hasOtherThanRemovals bool
+	// hasSnapshots makes ended rows carry what their purge needs to exclude a snapshot without reading other rows.
+	hasSnapshots, hasMovedSnapshots bool
 }
 
 func newEntryWriter(tx *state.Tx, caller *catalogpb.Caller) entryWriter {
-	return entryWriter{tx: tx, level: state.GetLevel(tx), caller: caller, firstNewID: lastID.Get(tx) + 1}
+	return entryWriter{
+		tx: tx, level: state.GetLevel(tx), caller: caller, firstNewID: lastID.Get(tx) + 1,
+		hasSnapshots: snapshotSummary.Has(tx, nil),
+	}
 }
 
 func (w *entryWriter) keepsHistory() bool { return w.level >= feature.Level3 }
@@ -86,12 +91,16 @@ func (w *entryWriter) endEntry(key state.Key) {
 		return
 	}
 	encoded, exists := entries.GetEncoded(w.tx, key)
-	if !exists || catalogpb.DecodeStartRevision(encoded) == w.tx.Revision() {
+	start := catalogpb.DecodeStartRevision(encoded)
+	if !exists || start == w.tx.Revision() {
 		return
 	}
 	pastEntries.PutEncoded(w.tx, newPastEntryKey(key, w.tx.Revision()), encoded)
 	w.prepareRecord(len(encoded))
 	w.record.EndedEntries = append(w.record.EndedEntries, w.record.copyKey(key))
+	if w.hasSnapshots {
+		w.record.EntryStarts = append(w.record.EntryStarts, start)
+	}
 }
 
 // putLocation ends the earlier location of file, if it has one, and stores location.
@@ -100,9 +109,9 @@ func (w *entryWriter) putLocation(file *protocol.FileInfo, location *catalogpb.L
 		// An inode that this command has created has no earlier location, and reading an absent row is slow.
 		if file.Inode < w.firstNewID {
 			w.keepPastLocation(file.Inode, locations.Get(w.tx, state.NewKey(file.Inode)), w.tx.Revision())
-			if file.Type == directoryType {
-				moveSnapshotDirectory(w.tx, file.Inode, location)
-			}
+		}
+		if file.Type == directoryType && w.hasSnapshots {
+			w.moveSnapshotDirectory(file.Inode, location)
 		}
 		location.StartRevision = w.tx.Revision()
 	}
@@ -171,8 +180,9 @@ func (w *entryWriter) untrashEntry(key state.Key) {
 	}
 }
 
-// supersedeVersion starts the retention of file's version, which was last current at path.
-func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string, sharedBytes uint64) {
+// supersedeVersion starts the retention of the version of target's file, which was last current at path.
+func (w *entryWriter) supersedeVersion(target *resolvedPath, path string, sharedBytes uint64) {
+	file := target.file
 	key := state.NewKey(file.Version)
 	row := versions.Get(w.tx, key)
 	row.SupersededEpoch = GetEpoch(w.tx)
@@ -183,6 +193,9 @@ func (w *entryWriter) supersedeVersion(file *protocol.FileInfo, path string, sha
 	}
 	if w.keepsHistory() {
 		row.EndRevision, row.SharedBytes = w.tx.Revision(), sharedBytes
+		if w.hasSnapshots {
+			describeLastEntry(row, target.getParentInode(), file)
+		}
 		w.prepareRecord(0)
 		w.record.SupersededVersions = append(w.record.SupersededVersions, file.Version)
 	} else {

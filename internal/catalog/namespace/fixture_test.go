@@ -162,7 +162,11 @@ type client struct {
 func (f *fixture) newClient(user string) *client {
 	peer, err := accesstest.AddWriter(f.options.Database, user)
 	require.NoError(f.t, err)
-	ctx := rpc.WithPeer(f.t.Context(), peer)
+	return f.openClient(rpc.WithPeer(f.t.Context(), peer))
+}
+
+// openClient opens a lease for ctx's peer.
+func (f *fixture) openClient(ctx context.Context) *client {
 	grant, err := f.OpenLease(ctx, nil)
 	require.NoError(f.t, err)
 	first, _ := block.LeaseID(grant.Lease).Transactions()

@@ -26,22 +26,31 @@ func (b *taskBatch) holdRow(row *catalogpb.HeldRow) (holder uint64, isHeld bool)
 			return 0, true
 		}
 		if holder = b.holders.findHolder(row); holder != 0 {
-			heldRows.Put(b.tx, state.NewKey(holder, lastID.Increment(b.tx)), row)
+			heldRows.Put(b.tx, append(append(state.NewKey(holder), byte(row.Kind)), row.Key...), row)
 			return holder, true
 		}
 	}
 	return 0, false
 }
 
-func newHeldRow(kind catalogpb.HeldRow_Kind, key state.Key, inode, start, end uint64) *catalogpb.HeldRow {
+func newHeldRow(kind catalogpb.HeldRow_Kind, key state.Key, directory, start, end uint64) *catalogpb.HeldRow {
 	return &catalogpb.HeldRow{
-		Kind: kind, Key: key, Inode: inode, StartRevision: start, EndRevision: end, ExcludedRevision: end,
+		Kind: kind, Key: slices.Clone(key), Directory: directory,
+		StartRevision: start, EndRevision: end, ExcludedRevision: end,
 	}
 }
 
-func newHeldVersionRow(reader state.Reader, version uint64, row *catalogpb.Version, end uint64) *catalogpb.HeldRow {
-	start := versionRoots.Get(reader, state.NewKey(row.Family, version)).CreatedRevision
-	return newHeldRow(catalogpb.HeldRow_VERSION, state.NewKey(version), row.Inode, start, end)
+func newHeldVersionRow(version uint64, row *catalogpb.Version, end uint64) *catalogpb.HeldRow {
+	held := newHeldRow(catalogpb.HeldRow_VERSION, state.NewKey(version), row.Directory, row.StartRevision, end)
+	held.File = row.Inode
+	return held
+}
+
+// describeLastEntry completes the row of a version that ends. file is its last entry, which is in directory.
+func describeLastEntry(row *catalogpb.Version, directory uint64, file *protocol.FileInfo) {
+	if row.Size = file.Root.Size; file.StartRevision == row.StartRevision {
+		row.Directory = directory
+	}
 }
 
 // resumeSearch purges a row that was held, unless a snapshot still holds it.
@@ -58,30 +67,27 @@ func (b *taskBatch) resumeSearch(row *catalogpb.HeldRow) {
 	}
 }
 
-// expirePastEntry purges the row that has ended at revision, unless a snapshot holds it.
-func (b *taskBatch) expirePastEntry(key state.Key, revision uint64) {
-	if b.holders != nil {
-		encoded, _ := pastEntries.GetEncoded(b.tx, key)
-		start := catalogpb.DecodeStartRevision(encoded)
-		if _, isHeld := b.holdRow(newHeldRow(catalogpb.HeldRow_ENTRY, key, key.Uint64(0), start, revision)); isHeld {
-			b.markChangedDirectories(key, revision)
-			return
-		}
+// holdEntry reports whether the past entry at key, which was current in [start, end), must stay.
+func (b *taskBatch) holdEntry(key state.Key, start, end uint64) (isHeld bool) {
+	if directory := key.Uint64(0); b.holders.mayHold(directory, start, end) {
+		_, isHeld = b.holdRow(newHeldRow(catalogpb.HeldRow_ENTRY, key, directory, start, end))
 	}
-	pastEntries.Delete(b.tx, key)
+	return isHeld
 }
 
-// markChangedDirectories lets a comparison with a snapshot find a change that leaves the log. key is that of the past
-// entry. An addition ends no entry but that of its directory, whose change time then differs.
-func (b *taskBatch) markChangedDirectories(key state.Key, revision uint64) {
-	mark := func(inode uint64, directory *searchedDirectory, _ uint64) bool {
-		if location := directory.location; location != nil && location.SubtreeChangedRevision < revision {
-			location.SubtreeChangedRevision = revision
-			locations.Put(b.tx, state.NewKey(inode), location)
-		}
-		return true
-	}
-	b.holders.walkAncestors(newHeldRow(catalogpb.HeldRow_ENTRY, key, key.Uint64(0), 0, revision), mark)
+// markChangedDirectories lets a comparison with a snapshot find a change in directory that leaves the log. An addition
+// ends no entry but that of its directory, whose change time then differs.
+func (b *taskBatch) markChangedDirectories(directory, revision uint64) {
+	b.holders.walkAncestors(&catalogpb.HeldRow{Directory: directory, ExcludedRevision: revision},
+		func(inode uint64, ancestor *searchedDirectory, _ uint64) bool {
+			// No snapshot is newer than the summary, so a mark beyond that serves each of them.
+			location := ancestor.location
+			if location != nil && location.SubtreeChangedRevision < min(revision, b.holders.summary.LastRevision+1) {
+				location.SubtreeChangedRevision = revision
+				locations.Put(b.tx, state.NewKey(inode), location)
+			}
+			return true
+		})
 }
 
 // expirePastLocation purges the row, unless a snapshot holds it.
@@ -97,22 +103,19 @@ func (b *taskBatch) holdLocation(key state.Key, location *catalogpb.Location) bo
 	return isHeld
 }
 
-// keepDeletedEntry copies an entry of a deleted directory to the past, if a snapshot holds it.
-func (b *taskBatch) keepDeletedEntry(key state.Key, file *protocol.FileInfo, deletedRevision uint64) {
-	pastKey := slices.Clip(newPastEntryKey(key, deletedRevision))
-	row := newHeldRow(catalogpb.HeldRow_ENTRY, pastKey, key.Uint64(0), file.StartRevision, deletedRevision)
-	if _, isHeld := b.holdRow(row); isHeld {
-		pastEntries.Put(b.tx, pastKey, file)
+// keepDeletedLocation precedes the deletion of file's location. It copies that to the past, if it has no copy yet and a
+// snapshot holds it. version is nil unless file is a regular one.
+func (b *taskBatch) keepDeletedLocation(file *protocol.FileInfo, version *catalogpb.Version, deleted deletion) {
+	b.holders.forgetInode(file.Inode)
+	// The location of a file that has not changed since its creation is as old as its entry.
+	isUnchanged := version != nil && file.Version == file.Inode && version.StartRevision == file.StartRevision
+	if deleted.revision == 0 ||
+		isUnchanged && !b.holders.mayHold(deleted.directory, file.StartRevision, deleted.revision) {
+		return
 	}
-}
-
-// keepDeletedLocation precedes the deletion of inode's location. It copies that to the past, if it has no copy yet and
-// a snapshot holds it.
-func (b *taskBatch) keepDeletedLocation(inode, deletedRevision uint64) {
-	b.holders.forgetInode(inode)
-	if location := locations.Get(b.tx, state.NewKey(inode)); deletedRevision != 0 && location.EndRevision == 0 {
-		location.EndRevision = deletedRevision
-		if key := newPastLocationKey(inode, location.StartRevision); b.holdLocation(key, location) {
+	if location := locations.Get(b.tx, state.NewKey(file.Inode)); location.EndRevision == 0 {
+		location.EndRevision = deleted.revision
+		if key := newPastLocationKey(file.Inode, location.StartRevision); b.holdLocation(key, location) {
 			pastLocations.Put(b.tx, key, location)
 		}
 	}
@@ -122,9 +125,9 @@ func (b *taskBatch) keepDeletedLocation(inode, deletedRevision uint64) {
 func (b *taskBatch) releaseVersion(version uint64, row *catalogpb.Version) {
 	var holder uint64
 	var isHeld bool
-	// Versions and snapshots have their numbers from one sequence.
-	if b.holders != nil && version < b.holders.summary.LastId && !row.PurgeDeferred {
-		holder, isHeld = b.holdRow(newHeldVersionRow(b.tx, version, row, row.EndRevision))
+	if b.holders != nil && !row.PurgeDeferred &&
+		(row.Directory == 0 || b.holders.mayHold(row.Directory, row.StartRevision, row.EndRevision)) {
+		holder, isHeld = b.holdRow(newHeldVersionRow(version, row, row.EndRevision))
 	}
 	b.settleVersion(version, row, holder, isHeld)
 }
@@ -132,17 +135,17 @@ func (b *taskBatch) releaseVersion(version uint64, row *catalogpb.Version) {
 // settleVersion applies a result of holdRow.
 func (b *taskBatch) settleVersion(version uint64, row *catalogpb.Version, holder uint64, isHeld bool) {
 	if !isHeld {
-		if (b.holders != nil || row.IsHeld) && !row.PurgeDeferred {
-			passOnHeldBytes(b.tx, version, row)
+		if b.holders != nil && !row.PurgeDeferred && (row.IsHeld || row.Previous != 0) {
+			b.passOnHeldBytes(version, row)
 		}
 		purgeVersion(b.tx, version, row)
 		return
 	}
+	if holder != 0 {
+		b.chargeHeldVersion(version, row, holder)
+	}
 	if !row.IsHeld {
 		row.IsHeld = true
 		versions.Put(b.tx, state.NewKey(version), row)
-	}
-	if holder != 0 {
-		chargeHeldVersion(b.tx, version, row, holder)
 	}
 }

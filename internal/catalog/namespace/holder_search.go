@@ -34,7 +34,11 @@ func (s *holderSearch) loadDirectory(inode uint64) *searchedDirectory {
 	directory := s.directories[inode]
 	if directory == nil {
 		key := state.NewKey(inode)
-		directory = &searchedDirectory{locations.Get(s.reader, key), snapshotDirectories.Get(s.reader, key)}
+		directory = &searchedDirectory{location: locations.Get(s.reader, key)}
+		// A directory has no row of snapshotDirectories unless its last parent's counts it.
+		if parent := s.directories[directory.location.GetParent()]; parent == nil || parent.snapshots.GetChildCount() > 0 {
+			directory.snapshots = snapshotDirectories.Get(s.reader, key)
+		}
 		s.directories[inode] = directory
 	}
 	return directory
@@ -70,9 +74,9 @@ func findLocationAt(
 func (s *holderSearch) walkAncestors(
 	row *catalogpb.HeldRow, visit func(inode uint64, directory *searchedDirectory, start uint64) bool,
 ) (start uint64) {
-	inode, revision, start := row.Inode, row.ExcludedRevision-1, row.StartRevision
-	if row.Kind == catalogpb.HeldRow_VERSION {
-		location, since := findLocationAt(s.reader, inode, locations.Get(s.reader, state.NewKey(inode)), revision)
+	inode, revision, start := row.Directory, row.ExcludedRevision-1, row.StartRevision
+	if inode == 0 && row.File != 0 {
+		location, since := findLocationAt(s.reader, row.File, locations.Get(s.reader, state.NewKey(row.File)), revision)
 		inode, start = location.GetParent(), max(start, since)
 	}
 	for inode != 0 {
@@ -88,9 +92,34 @@ func (s *holderSearch) walkAncestors(
 
 // selectSnapshots returns the IDs of list's snapshots in the revisions [start, end), oldest first.
 func selectSnapshots(list *catalogpb.SnapshotList, start, end uint64) []uint64 {
-	first, _ := slices.BinarySearch(list.GetRevisions(), start)
-	last, _ := slices.BinarySearch(list.GetRevisions(), end)
-	return list.GetIds()[first:max(first, last)]
+	revisions := list.GetRevisions()
+	if len(revisions) == 0 || revisions[len(revisions)-1] < start {
+		return nil
+	}
+	first, _ := slices.BinarySearch(revisions, start)
+	last, _ := slices.BinarySearch(revisions, end)
+	return list.Ids[first:max(first, last)]
+}
+
+// mayHold is false if one walk shows that no snapshot contains a row which was in directory during [start, end). It is
+// what most purges need, so it allocates nothing. s may be nil.
+func (s *holderSearch) mayHold(directory, start, end uint64) bool {
+	if s == nil || start >= end || s.summary.LastRevision < start {
+		return false
+	}
+	for inode := directory; inode != 0; {
+		loaded := s.loadDirectory(inode)
+		if len(selectSnapshots(loaded.snapshots.GetByWriters(), start, end)) > 0 ||
+			len(selectSnapshots(loaded.snapshots.GetByReaders(), start, end)) > 0 {
+			return true
+		}
+		location := loaded.location
+		if inode != rootInode && (location == nil || location.StartRevision > start || location.EndRevision != 0) {
+			return true
+		}
+		inode = location.GetParent()
+	}
+	return false
 }
 
 // isExcluded reports whether the search for row has ended without a holder.

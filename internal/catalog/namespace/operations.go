@@ -221,7 +221,7 @@ func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo, s
 	if !areFiles(source, target.file) {
 		return e.replaceEntry(target, e.newInode(source))
 	}
-	e.addVersion(target.file, target.String(), source.Root, sharedBytes)
+	e.addVersion(target, target.String(), source.Root, sharedBytes)
 	target.file.IsContended = source.IsContended
 	return nil
 }
@@ -255,7 +255,7 @@ func (e *editor) renameEntry(
 	e.updateAncestors(source, getUsage(e.tx, moved), usage{})
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
-		e.addVersion(target.file, target.String(), moved.Root, 0)
+		e.addVersion(target, target.String(), moved.Root, 0)
 		target.file.Mode = moved.Mode
 		target.file.ModifiedTime = moved.ModifiedTime
 		e.setExtendedAttributes(target.file, moved.ExtendedAttributes)

@@ -72,10 +72,12 @@ func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 // prefetchTasks reads the rows of command's purges and of the next batch. One goroutine cannot stay ahead of the
 // applier within a batch.
 func prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
-	remainingCount := 2 * int(command.RowLimit)
+	remainingCount, hasSnapshots := 2*int(command.RowLimit), snapshotSummary.Has(reader, nil)
 	for _, record := range scanDueRecords(reader) {
 		for _, version := range record.SupersededVersions {
-			prefetchPurge(reader, version)
+			if row := prefetchPurge(reader, version); hasSnapshots && row != nil {
+				heldVersions.Has(reader, state.NewKey(row.Inode))
+			}
 		}
 		for _, key := range record.DeletedEntries {
 			prefetchPurge(reader, trash.Get(reader, key).GetFile().GetVersion())
@@ -96,8 +98,10 @@ func prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
 	}
 }
 
-func prefetchPurge(reader state.Reader, version uint64) {
-	if row := versions.Get(reader, state.NewKey(version)); row != nil && markingRevision.Get(reader) != 0 {
+func prefetchPurge(reader state.Reader, version uint64) *catalogpb.Version {
+	row := versions.Get(reader, state.NewKey(version))
+	if row != nil && markingRevision.Get(reader) != 0 {
 		versionRoots.Has(reader, state.NewKey(row.Family, version))
 	}
+	return row
 }

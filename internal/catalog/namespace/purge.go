@@ -97,7 +97,7 @@ func listVersionHolders(reader state.Reader, items []*catalogpb.RetireVersions_I
 	}
 	for _, item := range items {
 		version := versions.Get(reader, state.NewKey(item.Version))
-		row := newHeldVersionRow(reader, item.Version, version, cmp.Or(version.EndRevision, item.DeletedRevision))
+		row := newHeldVersionRow(item.Version, version, cmp.Or(version.EndRevision, item.DeletedRevision))
 		for !search.isExcluded(row) {
 			row.ExcludedRevision = search.walkAncestors(row, func(_ uint64, directory *searchedDirectory, start uint64) bool {
 				addRange(selectSnapshots(directory.snapshots.GetByWriters(), start, row.ExcludedRevision))
@@ -154,13 +154,12 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*cata
 			// The file may have been restored and deleted again since the scan, so only its locations tell the true end.
 			row.EndRevision, row.Path = tx.Revision(), item.DeletedPath
 		}
-		row.IsRetiredEarly = true
+		row.IsRetiredEarly, row.Size = true, getRoot(tx, row.Family, item.Version).Size
 		versions.Put(tx, key, row)
 		// The version counts as retired from the start of the next epoch (R4).
 		releaseQueue.push(tx, GetEpoch(tx)+1, item.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_RETIRED_VERSION})
-		size, displacedBytes := measureDisplacedBytes(tx, item.Version, row)
-		retired.VersionCount, retired.LogicalBytes = retired.VersionCount+1, addSaturated(retired.LogicalBytes, size)
-		refunds.addVersion(tx, displacingRevision, row.Path, displacedBytes)
+		retired.VersionCount, retired.LogicalBytes = retired.VersionCount+1, addSaturated(retired.LogicalBytes, row.Size)
+		refunds.addVersion(tx, displacingRevision, row.Path, measureDisplacedBytes(row))
 	}
 	refunds.lowerSums(tx)
 	purgeTotals.Put(tx, totalsKey, retired)

@@ -49,14 +49,19 @@ func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
 func (b *taskBatch) purgeChangeRecord(key state.Key, record *catalogpb.ChangeRecordTasks) {
 	tx, revision := b.tx, key.Uint64(0)
 	changeRecords.Delete(tx, key)
-	for _, entryKey := range record.EndedEntries {
-		b.expirePastEntry(newPastEntryKey(entryKey, revision), revision)
+	for index, entryKey := range record.EndedEntries {
+		pastKey := newPastEntryKey(entryKey, revision)
+		if len(record.EntryStarts) > 0 && b.holdEntry(pastKey, record.EntryStarts[index], revision) {
+			b.markChangedDirectories(pastKey.Uint64(0), revision)
+		} else {
+			pastEntries.Delete(tx, pastKey)
+		}
 	}
 	for pairs := record.EndedLocations; len(pairs) > 0; pairs = pairs[2:] {
 		b.expirePastLocation(newPastLocationKey(pairs[0], pairs[1]))
 	}
 	for _, version := range record.SupersededVersions {
-		b.expireVersion(version, deletion{})
+		b.expireVersion(version)
 	}
 	for _, trashKey := range record.DeletedEntries {
 		b.purgeTrashEntry(record.Epoch, trashKey)

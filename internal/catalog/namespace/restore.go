@@ -18,7 +18,7 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 		case isCurrent && restore.Version == 0:
 			continue
 		case areFiles(source, target.file):
-			e.addVersion(target.file, target.String(), source.Root, 0)
+			e.addVersion(target, target.String(), source.Root, 0)
 			return nil
 		case isCurrent:
 			return nil
@@ -53,7 +53,7 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry *storedEntry, source 
 	target.file = entry.file
 	if source.Type == fileType {
 		_, deletedPath := entry.findDeletion()
-		e.addVersion(target.file, deletedPath, source.Root, 0)
+		e.addVersion(target, deletedPath, source.Root, 0)
 		target.file.ModifiedTime = source.ModifiedTime
 		// A file that this one was renamed over has its former identity.
 		e.setIdentity(target.file, target.file.Version)

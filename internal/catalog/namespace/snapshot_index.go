@@ -19,9 +19,8 @@ func newSnapshotPathKey(parent uint64, name string, directory uint64) state.Key 
 }
 
 // hasSnapshotSince is false if no snapshot can contain a row that has started at revision.
-func hasSnapshotSince(reader state.Reader, revision uint64) bool {
-	summary := snapshotSummary.Get(reader, nil)
-	return summary != nil && summary.LastRevision >= revision
+func (w *entryWriter) hasSnapshotSince(revision uint64) bool {
+	return w.hasSnapshots && snapshotSummary.Get(w.tx, nil).LastRevision >= revision
 }
 
 // selectSnapshotList returns one of row's lists, which it creates if that is absent.
@@ -72,17 +71,19 @@ func setSnapshotPath(tx *state.Tx, key state.Key, exists bool) func(*catalogpb.S
 	return func(parent *catalogpb.SnapshotDirectory) { parent.ChildCount-- }
 }
 
-// moveSnapshotDirectory follows the link of an existing directory at location.
-func moveSnapshotDirectory(tx *state.Tx, directory uint64, location *catalogpb.Location) {
-	if !snapshotSummary.Has(tx, nil) {
+// moveSnapshotDirectory follows the link of a directory at location.
+func (w *entryWriter) moveSnapshotDirectory(directory uint64, location *catalogpb.Location) {
+	// A directory that this command has created has no row, unless the command has also moved snapshots into it.
+	if directory >= w.firstNewID && !w.hasMovedSnapshots {
 		return
 	}
+	tx := w.tx
 	row := snapshotDirectories.Get(tx, state.NewKey(directory))
 	if row == nil || row.Parent == location.Parent && row.Name == location.Name {
 		return
 	}
 	oldParent, oldKey := row.Parent, newSnapshotPathKey(row.Parent, row.Name, directory)
-	row.Parent, row.Name = location.Parent, location.Name
+	row.Parent, row.Name, w.hasMovedSnapshots = location.Parent, location.Name, true
 	snapshotDirectories.Put(tx, state.NewKey(directory), row)
 	updateSnapshotDirectory(tx, row.Parent, setSnapshotPath(tx, newSnapshotPathKey(row.Parent, row.Name, directory), true))
 	updateSnapshotDirectory(tx, oldParent, setSnapshotPath(tx, oldKey, false))

@@ -128,7 +128,7 @@ func storeSnapshot(tx *state.Tx, id uint64, row *catalogpb.SnapshotRow, root *pr
 		snapshotCount = len(list.Ids)
 	})
 	updateSnapshotSummary(tx, func(summary *catalogpb.SnapshotSummary) {
-		summary.LastId, summary.LastRevision = id, row.Revision
+		summary.LastRevision = row.Revision
 		if summary.Count++; row.IsByReader {
 			summary.ReaderCount++
 		}

@@ -34,6 +34,15 @@ var epochPublishCount = flag.Int("epoch-publishes", 10_000, "publishes in each e
 // endCycleCommand stands for the garbage collector's commands.
 var endCycleCommand = state.NewCommand[protocol.Empty, protocol.Empty](250, "EndCycle")
 
+func registerEndCycle(alice *client) {
+	endCycleCommand.Register(alice.machine, func(tx *state.Tx, empty *protocol.Empty) (*protocol.Empty, error) {
+		cycle := FreezeDirty(tx)
+		TrimDirty(tx, cycle)
+		SetMarkingRevision(tx, cycle%2*tx.Revision())
+		return empty, nil
+	})
+}
+
 // studioLog generates the log of the studio workload. It predicts the version numbers, and so reads no state.
 type studioLog struct {
 	b        *testing.B
@@ -161,12 +170,7 @@ func readClock(b *testing.B, clockID int32) time.Duration {
 // the prefetch, the writes to Pebble, its compactions and Go's garbage collector.
 func BenchmarkStudioLog(b *testing.B) {
 	alice := newBenchmarkClient(b)
-	endCycleCommand.Register(alice.machine, func(tx *state.Tx, empty *protocol.Empty) (*protocol.Empty, error) {
-		cycle := FreezeDirty(tx)
-		TrimDirty(tx, cycle)
-		SetMarkingRevision(tx, cycle%2*tx.Revision())
-		return empty, nil
-	})
+	registerEndCycle(alice)
 	log := newStudioLog(b, alice)
 	replayCommands(alice.machine, log.generateCommands(purgeEpochs**epochPublishCount))
 	require.NoError(b, alice.machine.Sync())

@@ -47,7 +47,7 @@ var (
 	snapshotDirectories = state.NewTable[catalogpb.SnapshotDirectory](212) // directory inode
 	snapshotPaths       = state.NewTable[protocol.Empty](213)              // see newSnapshotPathKey
 	snapshotNames       = state.NewTable[catalogpb.SnapshotReference](214) // directory inode, name
-	heldRows            = state.NewTable[catalogpb.HeldRow](215)           // snapshot, a new ID
+	heldRows            = state.NewTable[catalogpb.HeldRow](215)           // snapshot, the row's kind and key
 	heldVersions        = state.NewTable[catalogpb.HeldVersion](216)       // see newHeldVersionKey
 	snapshotSchedules   = state.NewTable[catalogpb.ScheduleRow](217)       // path
 	scheduleKeys        = state.NewTable[protocol.Empty](217)              // a view that is cheaper to decode

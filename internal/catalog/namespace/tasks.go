@@ -66,6 +66,7 @@ func applyRunTasks(tx *state.Tx, command *catalogpb.RunTasks) (*catalogpb.RunTas
 	if isFinished := batch.purgeChangeRecords(); isFinished {
 		purgeQueue.drain(tx, purgeBefore.Get(tx), batch.runTask)
 	}
+	batch.heldBytes.storeSums(tx)
 	return &catalogpb.RunTasksResponse{RowCount: uint64(batch.rowCount)}, nil
 }
 
@@ -75,7 +76,8 @@ type taskBatch struct {
 	rowCount int
 	rowLimit int
 	// holders is nil if there is no snapshot.
-	holders *holderSearch
+	holders   *holderSearch
+	heldBytes heldByteChanges
 }
 
 func (b *taskBatch) isFull() bool { return b.rowCount >= b.rowLimit }
@@ -89,7 +91,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	switch task.Kind {
 	case catalogpb.Task_NONE:
 	case catalogpb.Task_PURGE_VERSION:
-		b.expireVersion(subject, deletion{})
+		b.expireVersion(subject)
 	case catalogpb.Task_PURGE_RETIRED_VERSION:
 		// A version that was already waiting for its last pin may be gone.
 		if row := versions.Get(b.tx, state.NewKey(subject)); row != nil {
@@ -148,9 +150,9 @@ func deleteRange[Row any](
 // deletion describes the removal of an entry, or of its nearest deleted ancestor.
 type deletion struct {
 	epoch uint64
-	// revision is 0 if no snapshot can contain the entry. Otherwise path is the entry's at that revision.
-	revision uint64
-	path     string
+	// revision is 0 if no snapshot can contain the entry. Otherwise the entry was in directory then, at path.
+	revision, directory uint64
+	path                string
 }
 
 // purgeTrashEntry does nothing if the entry has been restored.
@@ -158,7 +160,7 @@ func (b *taskBatch) purgeTrashEntry(deletedEpoch uint64, key state.Key) {
 	if row := deleteTrashRow(b.tx, key); row != nil {
 		deleted := deletion{epoch: deletedEpoch}
 		if b.holders != nil {
-			deleted.revision, deleted.path = row.DeletedRevision, row.Path
+			deleted.revision, deleted.directory, deleted.path = row.DeletedRevision, key.Uint64(0), row.Path
 		}
 		b.purgeInode(row.File, deleted)
 	}
@@ -170,8 +172,10 @@ func (b *taskBatch) purgeDirectory(deletedEpoch uint64, task *catalogpb.Task) bo
 	return deleteRange(b, entries, task, end, func(key state.Key, file *protocol.FileInfo) {
 		deleted := deletion{epoch: deletedEpoch}
 		if task.DeletedRevision != 0 && b.holders != nil {
-			deleted.revision, deleted.path = task.DeletedRevision, task.DeletedPath+"/"+key.Text(1)
-			b.keepDeletedEntry(key, file, deleted.revision)
+			deleted = deletion{deletedEpoch, task.DeletedRevision, key.Uint64(0), task.DeletedPath + "/" + key.Text(1)}
+			if pastKey := newPastEntryKey(key, deleted.revision); b.holdEntry(pastKey, file.StartRevision, deleted.revision) {
+				pastEntries.Put(b.tx, pastKey, file)
+			}
 		}
 		b.purgeInode(file, deleted)
 	})
@@ -180,15 +184,23 @@ func (b *taskBatch) purgeDirectory(deletedEpoch uint64, task *catalogpb.Task) bo
 // purgeInode purges an inode whose entry is gone. Its superseded versions and its children in the trash have tasks of
 // their own.
 func (b *taskBatch) purgeInode(file *protocol.FileInfo, deleted deletion) {
+	var version *catalogpb.Version
+	if file.Type == fileType {
+		version = versions.Get(b.tx, state.NewKey(file.Version))
+	}
 	if b.holders != nil {
-		b.keepDeletedLocation(file.Inode, deleted.revision)
+		b.keepDeletedLocation(file, version, deleted)
 	}
 	locations.Delete(b.tx, state.NewKey(file.Inode))
 	refundMetadata(b.tx, file)
-	switch file.Type {
-	case fileType:
-		b.expireVersion(file.Version, deleted)
-	case directoryType:
+	switch {
+	case version != nil:
+		if deleted.revision != 0 {
+			version.EndRevision, version.Path = deleted.revision, deleted.path
+			describeLastEntry(version, deleted.directory, file)
+		}
+		b.releaseVersion(file.Version, version)
+	case file.Type == directoryType:
 		directoryUsage.Delete(b.tx, state.NewKey(file.Inode))
 		queueDirectoryPurge(b.tx, file.Inode, deleted)
 	}
@@ -202,13 +214,9 @@ func queueDirectoryPurge(tx *state.Tx, inode uint64, deleted deletion) {
 	})
 }
 
-// expireVersion releases a version whose retention has passed, unless the purge command has taken it over. deleted is
-// zero for a superseded version.
-func (b *taskBatch) expireVersion(version uint64, deleted deletion) {
+// expireVersion releases a superseded version whose retention has passed, unless the purge command has taken it over.
+func (b *taskBatch) expireVersion(version uint64) {
 	if row := versions.Get(b.tx, state.NewKey(version)); row != nil && !row.IsRetiredEarly {
-		if deleted.revision != 0 {
-			row.EndRevision, row.Path = deleted.revision, deleted.path
-		}
 		b.releaseVersion(version, row)
 	}
 }

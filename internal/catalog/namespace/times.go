@@ -40,7 +40,7 @@ func (e *editor) touchDirectory(key state.Key) {
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime
 		if isSameSecond(previousChangedTime, directory.ChangedTime) &&
-			isSameSecond(previousModifiedTime, directory.ModifiedTime) && !hasSnapshotSince(e.tx, directory.StartRevision) {
+			isSameSecond(previousModifiedTime, directory.ModifiedTime) && !e.hasSnapshotSince(directory.StartRevision) {
 			e.overwriteTimes(key, directory)
 		} else {
 			e.putEntry(key, directory)

@@ -4,15 +4,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // insertVersion records file's version and root, which makes the root's blocks reachable.
-func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64) {
+func insertVersion(tx *state.Tx, level feature.Level, file *protocol.FileInfo, previousVersion uint64) {
 	root := file.Root
-	versions.Put(tx, state.NewKey(file.Version), &catalogpb.Version{
-		Family: root.Family, Inode: file.Inode, Previous: previousVersion,
-	})
+	row := &catalogpb.Version{Family: root.Family, Inode: file.Inode, Previous: previousVersion}
+	if level >= feature.Level3 {
+		row.StartRevision = tx.Revision()
+	}
+	versions.Put(tx, state.NewKey(file.Version), row)
 	versionRoots.Put(tx, state.NewKey(root.Family, file.Version), &catalogpb.VersionRoot{
 		Root: &protocol.Root{
 			Pointer: root.Pointer, Size: root.Size, BlockSize: root.BlockSize, Height: root.Height, Fanout: root.Fanout,

@@ -41,6 +41,8 @@ type ChangeRecord struct {
 	MetadataBytes uint64 `protobuf:"varint,8,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	// Included in the sums of these quotas until the record is purged.
 	Turnover []*QuotaTurnover `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
+	// The start revision of each of ended_entries. It is empty if no snapshot existed, so that none can contain them.
+	EntryStarts []uint64 `protobuf:"varint,10,rep,packed,name=entry_starts,json=entryStarts,proto3" json:"entry_starts,omitempty"`
 	// The leader's clock, if it was far behind time.
 	ClockTime     int64              `protobuf:"fixed64,14,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
 	Changes       []*protocol.Change `protobuf:"bytes,15,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -141,6 +143,13 @@ func (x *ChangeRecord) GetTurnover() []*QuotaTurnover {
 	return nil
 }
 
+func (x *ChangeRecord) GetEntryStarts() []uint64 {
+	if x != nil {
+		return x.EntryStarts
+	}
+	return nil
+}
+
 func (x *ChangeRecord) GetClockTime() int64 {
 	if x != nil {
 		return x.ClockTime
@@ -167,6 +176,7 @@ type ChangeRecordTasks struct {
 	DeletedEntries     [][]byte               `protobuf:"bytes,7,rep,name=deleted_entries,json=deletedEntries,proto3" json:"deleted_entries,omitempty"`
 	MetadataBytes      uint64                 `protobuf:"varint,8,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	Turnover           []*QuotaTurnover       `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
+	EntryStarts        []uint64               `protobuf:"varint,10,rep,packed,name=entry_starts,json=entryStarts,proto3" json:"entry_starts,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -260,6 +270,13 @@ func (x *ChangeRecordTasks) GetMetadataBytes() uint64 {
 func (x *ChangeRecordTasks) GetTurnover() []*QuotaTurnover {
 	if x != nil {
 		return x.Turnover
+	}
+	return nil
+}
+
+func (x *ChangeRecordTasks) GetEntryStarts() []uint64 {
+	if x != nil {
+		return x.EntryStarts
 	}
 	return nil
 }
@@ -1012,8 +1029,7 @@ type SnapshotSummary struct {
 	// The snapshots whose release has not finished, and the SEARCH_HOLDER tasks.
 	Count       uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	ReaderCount uint64 `protobuf:"varint,2,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`
-	// No snapshot has a higher ID or revision.
-	LastId        uint64 `protobuf:"varint,3,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	// No snapshot has a higher revision.
 	LastRevision  uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
 	HeldBytes     uint64 `protobuf:"varint,5,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1064,13 +1080,6 @@ func (x *SnapshotSummary) GetReaderCount() uint64 {
 	return 0
 }
 
-func (x *SnapshotSummary) GetLastId() uint64 {
-	if x != nil {
-		return x.LastId
-	}
-	return 0
-}
-
 func (x *SnapshotSummary) GetLastRevision() uint64 {
 	if x != nil {
 		return x.LastRevision
@@ -1095,8 +1104,8 @@ type HeldVersion struct {
 	// The user of a reader's snapshot, or else the quotas that covered the version's last path.
 	Reader     string   `protobuf:"bytes,4,opt,name=reader,proto3" json:"reader,omitempty"`
 	QuotaPaths []string `protobuf:"bytes,5,rep,name=quota_paths,json=quotaPaths,proto3" json:"quota_paths,omitempty"`
-	// In the row of an inode alone: the number of its held versions.
-	Count         uint64 `protobuf:"varint,6,opt,name=count,proto3" json:"count,omitempty"`
+	// In the row of an inode alone: the newest of its held versions.
+	NewestVersion uint64 `protobuf:"varint,6,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,9 +1175,9 @@ func (x *HeldVersion) GetQuotaPaths() []string {
 	return nil
 }
 
-func (x *HeldVersion) GetCount() uint64 {
+func (x *HeldVersion) GetNewestVersion() uint64 {
 	if x != nil {
-		return x.Count
+		return x.NewestVersion
 	}
 	return 0
 }
@@ -1255,7 +1264,7 @@ var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDes
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\n" +
-	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xa3\x03\n" +
+	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xc6\x03\n" +
 	"\fChangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -1265,10 +1274,12 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
-	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12\x1d\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12!\n" +
+	"\fentry_starts\x18\n" +
+	" \x03(\x04R\ventryStarts\x12\x1d\n" +
 	"\n" +
 	"clock_time\x18\x0e \x01(\x10R\tclockTime\x12*\n" +
-	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\"\xdd\x02\n" +
+	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\"\x80\x03\n" +
 	"\x11ChangeRecordTasks\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -1278,7 +1289,9 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x13superseded_versions\x18\x06 \x03(\x04R\x12supersededVersions\x12'\n" +
 	"\x0fdeleted_entries\x18\a \x03(\fR\x0edeletedEntries\x12%\n" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
-	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\"\xde\x01\n" +
+	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12!\n" +
+	"\fentry_starts\x18\n" +
+	" \x03(\x04R\ventryStarts\"\xde\x01\n" +
 	"\rQuotaTurnover\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
@@ -1348,22 +1361,21 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1c\n" +
 	"\trevisions\x18\x02 \x03(\x06R\trevisions\"#\n" +
 	"\x11SnapshotReference\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\xa7\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\x8e\x01\n" +
 	"\x0fSnapshotSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
-	"\freader_count\x18\x02 \x01(\x04R\vreaderCount\x12\x17\n" +
-	"\alast_id\x18\x03 \x01(\x04R\x06lastId\x12#\n" +
+	"\freader_count\x18\x02 \x01(\x04R\vreaderCount\x12#\n" +
 	"\rlast_revision\x18\x04 \x01(\x04R\flastRevision\x12\x1d\n" +
 	"\n" +
-	"held_bytes\x18\x05 \x01(\x04R\theldBytes\"\xa2\x01\n" +
+	"held_bytes\x18\x05 \x01(\x04R\theldBytes\"\xb3\x01\n" +
 	"\vHeldVersion\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
 	"\x06reader\x18\x04 \x01(\tR\x06reader\x12\x1f\n" +
 	"\vquota_paths\x18\x05 \x03(\tR\n" +
-	"quotaPaths\x12\x14\n" +
-	"\x05count\x18\x06 \x01(\x04R\x05countBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"quotaPaths\x12%\n" +
+	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersionBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_history_proto_rawDescOnce sync.Once

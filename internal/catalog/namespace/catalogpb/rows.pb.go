@@ -420,14 +420,20 @@ type Version struct {
 	CommitTime    int64 `protobuf:"fixed64,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The path at which the version was superseded. Reading the version needs a grant for it, wherever its file moves.
 	Path string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
-	// The revision that superseded the version at feature level 3. VersionRoot.created_revision is its start.
+	// The revision that superseded the version at feature level 3.
 	EndRevision uint64 `protobuf:"varint,11,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
 	// The purge command has retired the version, and only its task purges it.
 	IsRetiredEarly bool `protobuf:"varint,12,opt,name=is_retired_early,json=isRetiredEarly,proto3" json:"is_retired_early,omitempty"`
 	// The retention has ended, and a snapshot has or may have the version. Only its HeldRow purges it.
 	IsHeld bool `protobuf:"varint,30,opt,name=is_held,json=isHeld,proto3" json:"is_held,omitempty"`
 	// The bytes that the version which superseded this one still uses, from feature level 3 on.
-	SharedBytes   uint64 `protobuf:"varint,31,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	SharedBytes uint64 `protobuf:"varint,31,opt,name=shared_bytes,json=sharedBytes,proto3" json:"shared_bytes,omitempty"`
+	// VersionRoot.created_revision, or 0 below feature level 3.
+	StartRevision uint64 `protobuf:"varint,13,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	// These two are set when the version ends, if a snapshot exists, so that its purge needs no other row. directory is 0
+	// unless one entry had the version for all of its time.
+	Size          uint64 `protobuf:"varint,14,opt,name=size,proto3" json:"size,omitempty"`
+	Directory     uint64 `protobuf:"varint,15,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -556,6 +562,27 @@ func (x *Version) GetIsHeld() bool {
 func (x *Version) GetSharedBytes() uint64 {
 	if x != nil {
 		return x.SharedBytes
+	}
+	return 0
+}
+
+func (x *Version) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *Version) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Version) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
 	}
 	return 0
 }
@@ -1011,8 +1038,10 @@ type HeldRow struct {
 	Kind  HeldRow_Kind           `protobuf:"varint,1,opt,name=kind,proto3,enum=cowstore.catalog.HeldRow_Kind" json:"kind,omitempty"`
 	// In the table of its kind.
 	Key []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	// The search for a snapshot starts at this inode: the version's file, or else the row's directory.
-	Inode uint64 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	// The search for a snapshot starts at the row's directory. For a version that may have moved, that is 0 and it starts
+	// at the file.
+	Directory uint64 `protobuf:"varint,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	File      uint64 `protobuf:"varint,8,opt,name=file,proto3" json:"file,omitempty"`
 	// The row was current in [start_revision, end_revision).
 	StartRevision uint64 `protobuf:"varint,4,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	EndRevision   uint64 `protobuf:"varint,5,opt,name=end_revision,json=endRevision,proto3" json:"end_revision,omitempty"`
@@ -1067,9 +1096,16 @@ func (x *HeldRow) GetKey() []byte {
 	return nil
 }
 
-func (x *HeldRow) GetInode() uint64 {
+func (x *HeldRow) GetDirectory() uint64 {
 	if x != nil {
-		return x.Inode
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *HeldRow) GetFile() uint64 {
+	if x != nil {
+		return x.File
 	}
 	return 0
 }
@@ -1325,7 +1361,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
 	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\x12)\n" +
-	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\xbd\x03\n" +
+	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\x96\x04\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -1342,7 +1378,10 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\fend_revision\x18\v \x01(\x04R\vendRevision\x12(\n" +
 	"\x10is_retired_early\x18\f \x01(\bR\x0eisRetiredEarly\x12\x17\n" +
 	"\ais_held\x18\x1e \x01(\bR\x06isHeld\x12!\n" +
-	"\fshared_bytes\x18\x1f \x01(\x04R\vsharedBytes\"\x85\x01\n" +
+	"\fshared_bytes\x18\x1f \x01(\x04R\vsharedBytes\x12%\n" +
+	"\x0estart_revision\x18\r \x01(\x04R\rstartRevision\x12\x12\n" +
+	"\x04size\x18\x0e \x01(\x04R\x04size\x12\x1c\n" +
+	"\tdirectory\x18\x0f \x01(\x04R\tdirectory\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
@@ -1388,11 +1427,12 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0fEXPIRE_SNAPSHOT\x10\x1e\x12\x14\n" +
 	"\x10RELEASE_SNAPSHOT\x10\x1f\x12\x11\n" +
 	"\rSEARCH_HOLDER\x10 \x12\x17\n" +
-	"\x13DELETE_PURGE_TOTALS\x10!\"\xb5\x02\n" +
+	"\x13DELETE_PURGE_TOTALS\x10!\"\xd1\x02\n" +
 	"\aHeldRow\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.cowstore.catalog.HeldRow.KindR\x04kind\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12%\n" +
+	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
+	"\tdirectory\x18\x03 \x01(\x04R\tdirectory\x12\x12\n" +
+	"\x04file\x18\b \x01(\x04R\x04file\x12%\n" +
 	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
 	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12+\n" +
 	"\x11excluded_revision\x18\x06 \x01(\x04R\x10excludedRevision\x12)\n" +

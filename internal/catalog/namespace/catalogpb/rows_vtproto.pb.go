@@ -260,6 +260,21 @@ func (m *Version) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.Directory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Directory))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.Size != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.StartRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartRevision))
+		i--
+		dAtA[i] = 0x68
+	}
 	if m.IsRetiredEarly {
 		i--
 		if m.IsRetiredEarly {
@@ -763,6 +778,11 @@ func (m *HeldRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.File != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.File))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.SearchesReaders {
 		i--
 		if m.SearchesReaders {
@@ -788,8 +808,8 @@ func (m *HeldRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.Inode != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Inode))
+	if m.Directory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Directory))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1086,6 +1106,15 @@ func (m *Version) SizeVT() (n int) {
 	if m.IsRetiredEarly {
 		n += 2
 	}
+	if m.StartRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartRevision))
+	}
+	if m.Size != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
+	}
+	if m.Directory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Directory))
+	}
 	if m.IsHeld {
 		n += 3
 	}
@@ -1259,8 +1288,8 @@ func (m *HeldRow) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Inode != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Inode))
+	if m.Directory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Directory))
 	}
 	if m.StartRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartRevision))
@@ -1273,6 +1302,9 @@ func (m *HeldRow) SizeVT() (n int) {
 	}
 	if m.SearchesReaders {
 		n += 2
+	}
+	if m.File != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.File))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2097,6 +2129,63 @@ func (m *Version) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRetiredEarly = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartRevision", wireType)
+			}
+			m.StartRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Size", wireType)
+			}
+			m.Size = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Size |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Directory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsHeld", wireType)
@@ -3224,9 +3313,9 @@ func (m *HeldRow) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Inode", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
 			}
-			m.Inode = 0
+			m.Directory = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3236,7 +3325,7 @@ func (m *HeldRow) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Inode |= uint64(b&0x7F) << shift
+				m.Directory |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3318,6 +3407,25 @@ func (m *HeldRow) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SearchesReaders = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field File", wireType)
+			}
+			m.File = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.File |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
