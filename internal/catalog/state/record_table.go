@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	chunkSize        = 32 << 10
+	chunkSize = 8 << 20
 	recordHeaderSize = 8
 	minimumSlotCount = 16
 	// A slot has the low bits of a hash above a position.
@@ -57,7 +57,7 @@ type recordTable struct {
 }
 
 func (t *recordTable) initialize(expectedKeyCount int) {
-	t.slots.Store(new(make([]atomic.Uint64, max(minimumSlotCount, 2<<bits.Len(uint(expectedKeyCount))))))
+	t.slots.Store(new(allocateTable[atomic.Uint64](max(minimumSlotCount, 2<<bits.Len(uint(expectedKeyCount))))))
 	t.chunks.Store(&[][]byte{nil})
 }
 
@@ -66,7 +66,7 @@ func (t *recordTable) appendRecord(key []byte, content row, number uint64) posit
 	size := recordHeaderSize + rowHeaderSize + len(key) + len(content.value)
 	if len(t.freeSpace) < size {
 		// A small table has small chunks, and a larger record than chunkSize has its own.
-		t.freeSpace = make([]byte, max(size, min(t.size, chunkSize)))
+		t.freeSpace = allocateTable[byte](max(size, min(t.size, chunkSize)))
 		chunks := *t.chunks.Load()
 		t.end = position(len(chunks) * chunkSize)
 		t.chunks.Store(new(append(chunks, t.freeSpace)))
@@ -119,7 +119,7 @@ func (t *recordTable) setSlot(slot *atomic.Uint64, hash uint64, address position
 
 // growSlots leaves the old slots to their readers, for whom later records do not matter.
 func (t *recordTable) growSlots() {
-	grown := make([]atomic.Uint64, 2*len(*t.slots.Load()))
+	grown := allocateTable[atomic.Uint64](2*len(*t.slots.Load()))
 	for hash, address := range t.scanSlots {
 		for index := hash; !grown[index&uint64(len(grown)-1)].CompareAndSwap(0, hash<<positionBitCount|uint64(address)); {
 			index++
