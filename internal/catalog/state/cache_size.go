@@ -5,6 +5,8 @@ import "github.com/KimMachineGun/automemlimit/memlimit"
 const (
 	baseCacheSize = 256 << 20
 	maxCacheSize  = 4 << 30
+	// maxBufferSize holds about as many writes as the log between two checkpoints causes.
+	maxBufferSize = 128 << 20
 	// The cache is on Go's heap, where it takes twice its size, and the kernel caches the compressed files.
 	memoryPerCacheByte = 16
 )

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"sync"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +20,17 @@ func allocateTable[Element any](length int) []Element {
 		// The memory is zero, so dropping its small pages changes nothing. A kernel without huge pages refuses the first.
 		if unix.Madvise(aligned, unix.MADV_HUGEPAGE) == nil {
 			_ = unix.Madvise(aligned, unix.MADV_DONTNEED)
+			for ; len(aligned) > 0; aligned = aligned[hugePageSize:] {
+				aligned[0] = 0 // The page fault belongs to the allocation.
+			}
 		}
 	}
 	return elements
+}
+
+// startAllocation runs allocate in the background, because clearing a table takes milliseconds. The result waits for it.
+func startAllocation[Value any](allocate func() Value) func() Value {
+	getValue := sync.OnceValue(allocate)
+	go getValue()
+	return getValue
 }

@@ -116,9 +116,8 @@ func Open(options Options) (*Machine, error) {
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
-	baseSize := int(min(options.CacheSize, baseCacheSize))
-	rowCacheSize := max(baseSize/2, int(options.CacheSize/4))
-	machine.storage = newStorage(db, baseSize/8, rowCacheSize, machine.discardSpeculation)
+	bufferSize := min(max(min(options.CacheSize, baseCacheSize)/8, options.CacheSize/16), maxBufferSize)
+	machine.storage = newStorage(db, int(bufferSize), int(options.CacheSize/2), machine.discardSpeculation)
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
@@ -146,6 +145,13 @@ func newPebbleOptions(options Options) *pebble.Options {
 	dbOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
 	dbOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	// A file has the rows of one table, so that compactions do not rewrite a table that only grows at its end.
+	dbOptions.Experimental.SpanPolicyFunc = func(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+		if len(startKey) > 0 {
+			endKey = Key(startKey[:1]).findPrefixEnd()
+		}
+		return policy, endKey, nil
+	}
 	dbOptions.EnsureDefaults()
 	return dbOptions
 }

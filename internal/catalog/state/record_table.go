@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	chunkSize = 8 << 20
+	chunkSize        = 8 << 20
 	recordHeaderSize = 8
 	minimumSlotCount = 16
 	// A slot has the low bits of a hash above a position.
@@ -54,6 +54,8 @@ type recordTable struct {
 	// end is above every record, and is the position of freeSpace.
 	end       position
 	freeSpace []byte
+	// getNextChunk is nil until the table has a chunk of chunkSize.
+	getNextChunk func() []byte
 }
 
 func (t *recordTable) initialize(expectedKeyCount int) {
@@ -65,8 +67,7 @@ func (t *recordTable) initialize(expectedKeyCount int) {
 func (t *recordTable) appendRecord(key []byte, content row, number uint64) position {
 	size := recordHeaderSize + rowHeaderSize + len(key) + len(content.value)
 	if len(t.freeSpace) < size {
-		// A small table has small chunks, and a larger record than chunkSize has its own.
-		t.freeSpace = allocateTable[byte](max(size, min(t.size, chunkSize)))
+		t.freeSpace = t.allocateChunk(size)
 		chunks := *t.chunks.Load()
 		t.end = position(len(chunks) * chunkSize)
 		t.chunks.Store(new(append(chunks, t.freeSpace)))
@@ -78,6 +79,20 @@ func (t *recordTable) appendRecord(key []byte, content row, number uint64) posit
 	added := t.end
 	t.freeSpace, t.end, t.size = t.freeSpace[size:], t.end+position(min(size, chunkSize)), t.size+size
 	return added
+}
+
+// allocateChunk gives a small table small chunks, and a larger record than chunkSize its own.
+func (t *recordTable) allocateChunk(recordSize int) []byte {
+	size := max(recordSize, min(t.size, chunkSize))
+	if size != chunkSize {
+		return make([]byte, size)
+	}
+	allocate := func() []byte { return allocateTable[byte](chunkSize) }
+	getChunk := t.getNextChunk
+	if t.getNextChunk = startAllocation(allocate); getChunk == nil {
+		getChunk = allocate
+	}
+	return getChunk()
 }
 
 func (t *recordTable) readRecord(address position) (key []byte, content row, number uint64) {
@@ -119,7 +134,7 @@ func (t *recordTable) setSlot(slot *atomic.Uint64, hash uint64, address position
 
 // growSlots leaves the old slots to their readers, for whom later records do not matter.
 func (t *recordTable) growSlots() {
-	grown := allocateTable[atomic.Uint64](2*len(*t.slots.Load()))
+	grown := allocateTable[atomic.Uint64](2 * len(*t.slots.Load()))
 	for hash, address := range t.scanSlots {
 		for index := hash; !grown[index&uint64(len(grown)-1)].CompareAndSwap(0, hash<<positionBitCount|uint64(address)); {
 			index++

@@ -14,10 +14,13 @@ type storage struct {
 	db                    *pebble.DB
 	bufferSize, cacheSize int
 
-	// writerMutex is held while a batch is applied, or the active buffer is replaced. It guards written.
+	// writerMutex is held while a batch is applied, or the active buffer is replaced. It guards the next three fields.
 	writerMutex sync.Mutex
 	// written is closed once Pebble has every frozen buffer.
 	written chan struct{}
+	// getNextBuffer returns the successor of the active buffer, which has room for expectedKeyCount.
+	getNextBuffer    func() *writeBuffer
+	expectedKeyCount int
 	// discardSpeculation rolls back the writes that no batch has published. It requires writerMutex.
 	discardSpeculation func()
 
@@ -44,6 +47,7 @@ func newStorage(db *pebble.DB, bufferSize, cacheSize int, discardSpeculation fun
 		discardSpeculation: discardSpeculation,
 	}
 	close(s.written)
+	s.getNextBuffer = func() *writeBuffer { return newWriteBuffer(1, 0) }
 	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(cacheSize))}
 	return s
 }
@@ -85,7 +89,11 @@ func (s *storage) freezeBuffer(minimumSize int) (earlierWritten, allWritten <-ch
 	written := make(chan struct{})
 	s.written = written
 	s.latest.frozen = slices.Concat([]*writeBuffer{buffer}, s.latest.frozen)
-	s.latest.active, s.latest.activeEnd = newWriteBuffer(buffer.generation+1, buffer.usedSlotCount), 0
+	s.latest.active, s.latest.activeEnd = s.getNextBuffer(), 0
+	// A Sync freezes a buffer that is not full, which must not make the next full one grow its slots.
+	keyCount := max(buffer.usedSlotCount, s.expectedKeyCount*3/4)
+	s.expectedKeyCount = keyCount
+	s.getNextBuffer = startAllocation(func() *writeBuffer { return newWriteBuffer(buffer.generation+2, keyCount) })
 	go func(predecessor <-chan struct{}) {
 		<-predecessor
 		s.storeBuffer(buffer, cache)
