@@ -215,6 +215,7 @@ func (n *Engine) Tick(cpuTime time.Duration) {
 		n.election.tickElection()
 	}
 	n.processReady()
+	n.reads.repeatLateRequest()
 	n.proposals.expireProposals()
 	n.witnesses.tick()
 	if n.tickCount%retryTicks == 0 {

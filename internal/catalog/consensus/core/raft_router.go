@@ -31,6 +31,10 @@ func (r *raftRouter) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.reads.handleReadRequest(p, message)
 		return
 	}
+	if kind == raftpb.MsgReadIndexResp && isDirectRead(message) {
+		n.reads.handleDirectResponse(message)
+		return
+	}
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= n.state.Term {
 		n.election.hasHeardLeader = true
 	}
@@ -53,7 +57,7 @@ func (r *raftRouter) sendRaftMessage(message *raftpb.Message) {
 	p := n.peers.findPeer(message.GetTo())
 	n.transfer.markTransfer(message)
 	switch {
-	case p == nil:
+	case p == nil, message.GetType() == raftpb.MsgHeartbeatResp && isDirectRead(message):
 	case p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp:
 		n.pacer.queueMessage(p, message)
 	case p.admitAppend(message, n.tickCount):

@@ -54,10 +54,12 @@ func (b readBatch) completeRemoteReads() readBatch {
 }
 
 type requestedBatch struct {
-	reads       readBatch
-	requestID   uint64
-	requestTick uint64
-	requestTime time.Duration
+	reads           readBatch
+	requestID       uint64
+	requestTick     uint64
+	requestTime     time.Duration
+	membershipIndex uint64
+	confirmation    directConfirmation
 }
 
 type confirmedBatch struct {
@@ -77,6 +79,8 @@ type readQueue struct {
 	// send this process the response to an earlier one.
 	requestID   uint64
 	requestTime time.Duration
+	// preferredVoterIDs are the followers that confirmed the last direct read.
+	preferredVoterIDs []uint64
 	// confirmed is ordered by index, and waits for the state machine.
 	confirmed []confirmedBatch
 }
@@ -119,32 +123,48 @@ func (q *readQueue) flushReads(mayStart bool) {
 			return
 		}
 	}
-	isFollowerDue := len(q.requested) == 0 || n.pacer.hasMessages || n.env.Now() >= q.getNextRequestTime()
+	isFollowerDue := len(q.requested) == 0 || n.env.Now() >= q.getNextRequestTime()
 	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		if notify := n.config.BeforeReadRequest; notify != nil {
 			notify()
 		}
 		q.requestID++
-		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount, n.env.Now()})
+		q.requested = append(q.requested, requestedBatch{
+			reads: q.waiting, requestID: q.requestID, requestTick: n.tickCount, requestTime: n.env.Now(),
+			membershipIndex: n.storage.membership.GetIndex(),
+		})
 		q.waiting, q.requestTime = nil, n.env.Now()
-		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
+		if q.canReadDirectly() {
+			q.sendDirectRequests()
+		} else {
+			n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
+		}
 	}
 }
 
-// getNextRequestTime separates two ReadIndex requests of a follower that are both in flight, unless the second one
-// joins other messages. The interval exceeds that of the rounds, so that under load all do.
+// getNextRequestTime separates two requests of a follower that are both in flight. One that can join other messages
+// may start earlier.
 func (q *readQueue) getNextRequestTime() time.Duration {
-	return q.requestTime + 2*q.engine.pacer.getRoundInterval()
+	interval := q.engine.pacer.getRoundInterval()
+	if q.engine.pacer.hasMessages {
+		return q.requestTime + interval*3/4
+	}
+	return q.requestTime + interval*3/2
 }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
 func (q *readQueue) retryReads() {
 	if len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) {
-		for _, batch := range q.requested {
-			q.waiting = append(q.waiting, batch.reads...)
-		}
-		q.requested = nil
+		q.restartRequests()
 	}
+}
+
+// restartRequests makes the reads without an index wait for the next request.
+func (q *readQueue) restartRequests() {
+	for _, batch := range q.requested {
+		q.waiting = append(q.waiting, batch.reads...)
+	}
+	q.requested = nil
 }
 
 func (q *readQueue) isOverdue(requestTick uint64) bool {
@@ -167,6 +187,9 @@ func (q *readQueue) handleReadRequest(p *peer, request *raftpb.Message) {
 	// A new leader's commit index may be too low until it has applied an entry of its term.
 	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
 	p.awaitedCommit = index
+	if isDirectRead(request) && q.answerDirectRequest(request) {
+		return
+	}
 	respond := func(err error) {
 		if err != nil {
 			return // The follower learns of the next leader, or its reads expire.
@@ -194,17 +217,25 @@ func (p *peer) takeAwaitedCommit(message *raftpb.Message) bool {
 // confirmReads also applies each response to the earlier requests, whose own responses may be lost.
 func (q *readQueue) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
-		requestID := binary.LittleEndian.Uint64(state.RequestCtx)
-		count := 1 + slices.IndexFunc(q.requested, func(batch requestedBatch) bool { return batch.requestID == requestID })
-		for _, batch := range q.requested[:count] {
-			now := q.engine.env.Now()
-			q.engine.statistics.ConfirmationWaits.addWait(now - batch.requestTime)
-			q.confirmed = append(q.confirmed,
-				confirmedBatch{batch.reads.completeRemoteReads(), state.Index, batch.requestTick, now})
-		}
-		q.requested = slices.Delete(q.requested, 0, count)
-		q.completeReads()
+		q.confirmBatches(q.countRequestsUpTo(state.RequestCtx), state.Index)
 	}
+}
+
+// countRequestsUpTo returns 0 if no request has encodedID.
+func (q *readQueue) countRequestsUpTo(encodedID []byte) int {
+	requestID := binary.LittleEndian.Uint64(encodedID)
+	return 1 + slices.IndexFunc(q.requested, func(batch requestedBatch) bool { return batch.requestID == requestID })
+}
+
+// confirmBatches gives the oldest count requests their index.
+func (q *readQueue) confirmBatches(count int, index uint64) {
+	now := q.engine.env.Now()
+	for _, batch := range q.requested[:count] {
+		q.engine.statistics.ConfirmationWaits.addWait(now - batch.requestTime)
+		q.confirmed = append(q.confirmed, confirmedBatch{batch.reads.completeRemoteReads(), index, batch.requestTick, now})
+	}
+	q.requested = slices.Delete(q.requested, 0, count)
+	q.completeReads()
 }
 
 func (q *readQueue) completeReads() {

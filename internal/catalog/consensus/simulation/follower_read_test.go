@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 )
 
 func TestFollowerReadWaitsForNoHeartbeat(t *testing.T) {
@@ -70,7 +72,7 @@ func TestFollowerIgnoresReadIndexOfItsEarlierProcess(t *testing.T) {
 	require.False(t, read.isComplete)
 }
 
-// A follower's read takes one round trip to the leader, and the leader's round of heartbeats.
+// A follower's read takes one round trip.
 func TestReadsDoNotWaitForEarlierRequests(t *testing.T) {
 	const roundTrip, readCount = 25 * time.Millisecond, 1000
 	w, a, b, c := startThree(t)
@@ -93,7 +95,7 @@ func TestReadsDoNotWaitForEarlierRequests(t *testing.T) {
 	}
 	meanRoundTrips := float64(totalTime/readCount) / float64(roundTrip)
 	t.Logf("a follower's read takes %.2f round trips of virtual time", meanRoundTrips)
-	require.Less(t, meanRoundTrips, 2.25)
+	require.Less(t, meanRoundTrips, 1.25)
 }
 
 func TestFollowerThatIsFarBehindRefusesReadsAtOnce(t *testing.T) {
@@ -117,4 +119,38 @@ func TestFollowerThatIsFarBehindRefusesReadsAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The former leader and b never hear of the later term, except from the voter that b asks.
+func TestFollowerOfAReplacedLeaderServesNoRead(t *testing.T) {
+	w := startWorld(t, 5)
+	a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+	require.Same(t, a, w.findLeader())
+	require.True(t, w.readWithin(b, 10*time.Millisecond))
+	isReadMessage := func(p packet) bool { return p.hasType(raftpb.MsgReadIndex, raftpb.MsgReadIndexResp) }
+	w.blockPackets(func(p packet) bool {
+		return !p.isWithin(a, b) && !p.isWithin(w.replicas[2:]...) && !(isReadMessage(p) && p.from != a && p.to != a)
+	})
+	w.runUntil(livenessTimeout, "the majority has a later term", func() bool {
+		return c.getStatistics().Term > a.getStatistics().Term
+	})
+	w.runFor(20 * time.Millisecond)
+	require.True(t, a.getStatistics().IsLeader)
+	require.False(t, w.readWithin(b, 100*time.Millisecond))
+}
+
+func TestFollowerReadsOutliveEachOtherFollower(t *testing.T) {
+	w := startWorld(t, 5)
+	b := w.replicas[1]
+	for _, silent := range w.replicas[2:] {
+		w.blockPackets(func(p packet) bool { return p.to == silent })
+		require.True(t, w.readWithin(b, 2*core.TickInterval))
+		require.True(t, w.readWithin(b, 2*linkLatency), "it no longer waits for the silent one")
+	}
+}
+
+func (w *world) readWithin(r *replica, duration time.Duration) bool {
+	read := w.read(r)
+	w.runFor(duration)
+	return read.isAcknowledged()
 }
