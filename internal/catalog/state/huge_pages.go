@@ -28,7 +28,7 @@ func allocateTable[Element any](length int) []Element {
 	return elements
 }
 
-// startAllocation runs allocate in the background, because clearing a table takes milliseconds. The result waits for it.
+// startAllocation runs allocate in the background, because clearing a table takes milliseconds. Its result waits.
 func startAllocation[Value any](allocate func() Value) func() Value {
 	getValue := sync.OnceValue(allocate)
 	go getValue()
