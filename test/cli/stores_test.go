@@ -75,9 +75,13 @@ func breakStore(t *testing.T, directory string) {
 
 // startStudio returns a function that ends the load, and requires that no request of it has failed.
 func startStudio(t *testing.T, cluster *clustertest.Cluster) (finish func()) {
-	rateFile := writeLocalFile(t, []byte("40"))
-	command := cluster.NewCommand(t, "--json", "bench", "studio", "--rate", "40", "--rate-file", rateFile,
-		"--duration", "1h", "--clients", "4", "--files", "8", "--file-size", "2MiB")
+	return startSizedStudio(t, cluster, "40", "2MiB")
+}
+
+func startSizedStudio(t *testing.T, cluster *clustertest.Cluster, rate, fileSize string) (finish func()) {
+	rateFile := writeLocalFile(t, []byte(rate))
+	command := cluster.NewCommand(t, "--json", "bench", "studio", "--rate", rate, "--rate-file", rateFile,
+		"--duration", "1h", "--clients", "4", "--files", "8", "--file-size", fileSize)
 	stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
 	require.NoError(t, err)
 	defer stderr.Close()

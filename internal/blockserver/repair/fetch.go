@@ -4,20 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // fetchPlan says where the missing blocks of a replica are.
 type fetchPlan struct {
 	// sources is parallel to the listings from which the plan was made.
 	sources []fetchSource
+	// groups has the missing blocks that some peer holds, in order of their first key.
+	groups []*fetchGroup
 	// deadCount missing rows are dead on a peer, and the next local sweep deletes them.
 	// No peer has unavailableCount others.
 	deadCount, unavailableCount int64
@@ -28,19 +29,23 @@ type fetchPlan struct {
 }
 
 type fetchSource struct {
-	peer *protocol.PartitionAssignment_Peer
-	// keysByCopyCount has the missing blocks that the peer holds, by the number of peers that hold them.
-	keysByCopyCount map[int][]block.Key
+	copySource
 	// suspectKeys are the unavailable blocks of which the peer has a record that failed its last read.
 	suspectKeys []block.Key
 }
 
+// fetchGroup is the missing blocks that have the same holders.
+type fetchGroup struct {
+	holders []*copySource
+	keys    []block.Key
+}
+
 func planFetch(missing []store.Row, listings []*listing) *fetchPlan {
-	plan := &fetchPlan{}
-	for _, listed := range listings {
-		plan.sources = append(plan.sources, fetchSource{peer: listed.peer, keysByCopyCount: map[int][]block.Key{}})
+	plan := &fetchPlan{sources: make([]fetchSource, len(listings))}
+	for index, listed := range listings {
+		plan.sources[index].peer = listed.peer
 	}
-	var holders []fetchSource
+	var holders []*copySource
 	for _, row := range missing {
 		if isDeadOnAnyPeer(listings, row.Key) {
 			plan.deadCount++
@@ -49,17 +54,24 @@ func planFetch(missing []store.Row, listings []*listing) *fetchPlan {
 		holders = holders[:0]
 		for index, listed := range listings {
 			if listed.mayHold(row.Key) {
-				holders = append(holders, plan.sources[index])
+				holders = append(holders, &plan.sources[index].copySource)
 			}
 		}
 		if len(holders) == 0 {
 			plan.addUnavailableRow(row, listings)
-		}
-		for _, holder := range holders {
-			holder.keysByCopyCount[len(holders)] = append(holder.keysByCopyCount[len(holders)], row.Key)
+		} else {
+			plan.addKey(row.Key, holders)
 		}
 	}
 	return plan
+}
+
+func (p *fetchPlan) addKey(key block.Key, holders []*copySource) {
+	index := slices.IndexFunc(p.groups, func(group *fetchGroup) bool { return slices.Equal(group.holders, holders) })
+	if index < 0 {
+		index, p.groups = len(p.groups), append(p.groups, &fetchGroup{holders: slices.Clone(holders)})
+	}
+	p.groups[index].keys = append(p.groups[index].keys, key)
 }
 
 func (p *fetchPlan) addUnavailableRow(row store.Row, listings []*listing) {
@@ -76,7 +88,10 @@ func (p *fetchPlan) addUnavailableRow(row store.Row, listings []*listing) {
 
 // needsSource reports whether the peer at index may hold a block that is missing here and not dead.
 func (p *fetchPlan) needsSource(index int) bool {
-	return len(p.sources[index].keysByCopyCount)+len(p.sources[index].suspectKeys) > 0
+	source := &p.sources[index]
+	return len(source.suspectKeys) > 0 || slices.ContainsFunc(p.groups, func(group *fetchGroup) bool {
+		return slices.Contains(group.holders, &source.copySource)
+	})
 }
 
 // retrySuspects reads the suspect records of the unavailable blocks again. Each member reads its own, and those of the
@@ -91,76 +106,52 @@ func (r *replica) retrySuspects(ctx context.Context, plan *fetchPlan) {
 	}
 	for _, source := range plan.sources {
 		if !source.peer.IsMember {
-			_, _ = r.copyStreams(ctx, splitIntoStreams(source.peer, source.suspectKeys, 1), verificationPriority)
+			_, _ = r.copyBlocks(ctx, source.suspectKeys, []*copySource{{peer: source.peer}}, verificationPriority)
 		}
 	}
 }
 
-// fetchBlocks is step 3 of a sync. It fetches the blocks with the fewest copies first, from all of their holders at
-// once. It tries each block's holders in turn, and fails if any block remains.
+// fetchBlocks is step 3 of a sync. It fetches the blocks with the fewest copies first, and fails if any block remains.
 func (r *replica) fetchBlocks(ctx context.Context, plan *fetchPlan) error {
-	var sourceErrors []error
-	failedPeers := map[*protocol.PartitionAssignment_Peer]bool{}
+	slices.SortStableFunc(plan.groups, func(a, b *fetchGroup) int { return len(a.holders) - len(b.holders) })
 	remainingCount := 0
-	for copyCount := 1; copyCount <= len(plan.sources); copyCount++ {
-		pending := plan.listHolders(copyCount)
-		for _, rotation := range rand.New(r.service.options.Scheduler).Perm(copyCount) {
-			streams := slices.DeleteFunc(plan.assignStreams(pending, rotation), func(stream *copyStream) bool {
-				return failedPeers[stream.peer]
-			})
-			if len(streams) == 0 {
-				continue
-			}
-			received, err := r.copyStreams(ctx, streams, priority(copyCount))
-			r.service.heartbeatRequested.Notify()
-			if err != nil {
-				return err
-			}
-			for _, key := range received {
-				delete(pending, key)
-			}
-			for _, stream := range streams {
-				if stream.err != nil && !failedPeers[stream.peer] {
-					failedPeers[stream.peer], sourceErrors = true, append(sourceErrors, stream.err)
-				}
-			}
+	for _, group := range plan.groups {
+		remaining, err := r.fetchGroup(ctx, group)
+		if err != nil {
+			return err
 		}
-		remainingCount += len(pending)
+		remainingCount += len(remaining)
 	}
-	if remainingCount > 0 {
-		return errors.Join(fmt.Errorf("%d blocks were not copied", remainingCount), errors.Join(sourceErrors...))
+	if remainingCount == 0 {
+		return nil
 	}
-	return nil
+	err := fmt.Errorf("%d blocks were not copied", remainingCount)
+	for _, source := range plan.sources {
+		err = errors.Join(err, source.err)
+	}
+	return err
 }
 
-// holderTable has the peers that hold each block.
-type holderTable map[block.Key][]*protocol.PartitionAssignment_Peer
-
-// listHolders returns the blocks that have copyCount holders.
-func (p *fetchPlan) listHolders(copyCount int) holderTable {
-	holders := holderTable{}
-	for _, source := range p.sources {
-		for _, key := range source.keysByCopyCount[copyCount] {
-			holders[key] = append(holders[key], source.peer)
-		}
+// fetchGroup copies from all holders at once, and then asks each in turn for the blocks that one could not read.
+func (r *replica) fetchGroup(ctx context.Context, group *fetchGroup) (remaining []block.Key, err error) {
+	holders := slices.Clone(group.holders)
+	rand.New(r.service.options.Scheduler).Shuffle(len(holders), reflect.Swapper(holders))
+	rounds := [][]*copySource{holders}
+	if len(holders) > 1 {
+		rounds = slices.AppendSeq(rounds, slices.Chunk(holders, 1))
 	}
-	return holders
-}
-
-// assignStreams divides pending among the holders. Each rotation gives a block to another one.
-func (p *fetchPlan) assignStreams(pending holderTable, rotation int) (streams []*copyStream) {
-	keysByPeer := map[*protocol.PartitionAssignment_Peer][]block.Key{}
-	for _, key := range slices.SortedFunc(maps.Keys(pending), block.Key.Compare) {
-		holders := pending[key]
-		peer := holders[(int(uint16(key.Transaction))+int(key.Sequence)+rotation)%len(holders)]
-		keysByPeer[peer] = append(keysByPeer[peer], key)
+	remaining = group.keys
+	for index := 0; index < len(rounds) && len(remaining) > 0 && err == nil; index++ {
+		var received []block.Key
+		received, err = r.copyBlocks(ctx, remaining, rounds[index], priority(len(holders)))
+		r.service.heartbeatRequested.Notify()
+		slices.SortFunc(received, block.Key.Compare)
+		remaining = slices.DeleteFunc(remaining, func(key block.Key) bool {
+			_, isReceived := slices.BinarySearchFunc(received, key, block.Key.Compare)
+			return isReceived
+		})
 	}
-	for _, source := range p.sources {
-		if keys := keysByPeer[source.peer]; len(keys) > 0 {
-			streams = append(streams, splitIntoStreams(source.peer, keys, max(1, streamCount/len(keysByPeer)))...)
-		}
-	}
-	return streams
+	return remaining, err
 }
 
 func decodeBlocks(keys []block.Key, encodedPointers [][]byte, content []byte) (blocks []store.Block, err error) {

@@ -9,9 +9,6 @@ import (
 
 // Partition counts, in percent of Cluster.ReplicasPerStore.
 const (
-	// growingPercent applies while servers are still registering. Creating most partitions afterwards spreads
-	// them over all servers without any move.
-	growingPercent = 25
 	// minPercent triggers the creation of partitions. Until then, an added store is filled by moves alone, and
 	// so receives its share of the existing data.
 	minPercent = 75
@@ -42,7 +39,7 @@ func countPartitions(storeCount, replicasPerStore int) int {
 // IsBootstrapping reports whether most of a new cluster's partitions are yet to be created, in the map or on their
 // stores.
 func (c *Cluster) IsBootstrapping() bool {
-	lacksPartitions := len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
+	lacksPartitions := len(c.Partitions) <= countPartitions(len(c.Stores), minWritableReplicasPerStore)
 	lacksReplicas := false
 	for index := range c.Partitions {
 		partition := &c.Partitions[index]
@@ -58,8 +55,8 @@ func (p *planner) planCreations() {
 	existingCount, storeCount := len(p.Partitions), len(p.destinations)
 	switch {
 	case p.IsGrowing:
-		targetCount := countPartitions(storeCount, p.scaleReplicasPerStore(growingPercent))
-		p.createPartitions(targetCount-existingCount, &Partition{}, 0)
+		// Creating the other partitions once the servers have registered spreads them over all without any move.
+		p.createPartitions(countPartitions(storeCount, minWritableReplicasPerStore)-existingCount, &Partition{}, 0)
 	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
 		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, &Partition{}, 0)
 	case len(p.plan.Replacements) == 0:
@@ -143,7 +140,24 @@ func (p *planner) createPartitions(count int, partition *Partition, growthBytes 
 			creation.Members[index] = store.ID
 			p.allocate(partition, store, true)
 			p.growthBytes[store.Index] += growthBytes
+			allocated := &p.allocations[store.Index]
+			allocated.newPeers = append(append(allocated.newPeers, members[:index]...), members[index+1:]...)
 		}
 		p.plan.Creations = append(p.plan.Creations, creation)
 	}
+}
+
+// isNew reports whether p is the template of createPartitions.
+func (p *Partition) isNew() bool { return p.ID == 0 }
+
+// computeOverlap returns the load of one empty partition for each that store already shares with one of others. Load
+// alone would choose the same three stores repeatedly, and a repair would then have few disks to read from.
+func (p *planner) computeOverlap(store *Store, others []*Store) float64 {
+	sharedCount := 0
+	for _, other := range others {
+		allocated := &p.allocations[other.Index]
+		sharedCount += countFunc(allocated.newPeers, func(peer *Store) bool { return peer == store }) +
+			countFunc(allocated.partitions, func(partition *Partition) bool { return partition.hasStore(store) })
+	}
+	return float64(sharedCount) * p.emptyWeight / store.getCapacity()
 }

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,8 +13,10 @@ const (
 	// ReplicasPerStore is the default mean number of partition replicas on a store.
 	ReplicasPerStore = 32
 	// candidateCount is how many equally suitable stores compete on load for one replica. Comparing all of them would
-	// send every repair to the same few stores.
+	// send every move to the same few stores.
 	candidateCount = 16
+	// A repair compares more, to find a disk that takes no part in another.
+	repairCandidateCount = 64
 	// emptyLoad is the load of a store with ReplicasPerStore empty partitions. It stands for their future growth, and
 	// makes an empty cluster balance by partition count.
 	emptyLoad = 0.1
@@ -103,6 +106,10 @@ type allocation struct {
 	incomingCount, outgoingCount int
 	// isFilling means that the store has blocks to copy.
 	isFilling bool
+	// repairBytes is what the store's disk will write and read for the partitions that lack a copy.
+	repairBytes int64
+	// newPeers has the other members of each partition that the plan creates on the store.
+	newPeers []*Store
 }
 
 type planner struct {
@@ -161,6 +168,7 @@ func (p *planner) addPartition(partition *Partition) {
 		allocated.isFilling = allocated.isFilling || member.IsFilling()
 		p.allocate(partition, member.Store, member.IsComplete)
 	}
+	p.chargeRepair(partition)
 	for _, former := range partition.FormerMembers {
 		if !former.IsStalled {
 			p.allocations[former.Store.Index].outgoingCount++
@@ -190,6 +198,7 @@ func (p *planner) replace(partition *Partition, old, destination *Store, reason 
 	}
 	p.allocate(partition, destination, false)
 	p.allocations[destination.Index].isFilling = true
+	p.allocations[destination.Index].repairBytes += partition.Bytes
 	p.chargeReserves(destination, partition.Bytes)
 	p.isReplaced[partition.ID] = true
 	p.plan.Replacements = append(p.plan.Replacements, replacement)
@@ -247,13 +256,28 @@ func (p *planner) canReceive(store *Store, partition *Partition, others []*Store
 	return p.hasSpace(store, partition, kept) && isEligible(store, partition, others)
 }
 
-// chooseDestination returns a store for a new member of partition beside others, or nil. Rack spread comes before load.
+// rank orders the candidates for a replica, by its fields in turn.
+type rank struct {
+	penalty    int
+	repairWork int64
+	load       float64
+}
+
+func (r rank) precedes(other rank) bool {
+	return cmp.Or(cmp.Compare(r.penalty, other.penalty), cmp.Compare(r.repairWork, other.repairWork),
+		cmp.Compare(r.load, other.load)) < 0
+}
+
+// chooseDestination returns a store for a new member of partition beside others, or nil.
 func (p *planner) chooseDestination(partition *Partition, others []*Store, kept reserve) *Store {
 	var best *Store
-	bestPenalty := 0
+	var bestRank rank
 	lowestPenalty := p.getLowestRackPenalty(partition, others)
-	idealCount := 0
-	for remaining := p.destinations; len(remaining) > 0 && idealCount < candidateCount; remaining = remaining[1:] {
+	idealCount, maxIdealCount, isRepair := 0, candidateCount, partition.Bytes > 0 && partition.needsCopy()
+	if isRepair {
+		maxIdealCount = repairCandidateCount
+	}
+	for remaining := p.destinations; len(remaining) > 0 && idealCount < maxIdealCount; remaining = remaining[1:] {
 		drawn := p.random.IntN(len(remaining))
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 		store := remaining[0]
@@ -264,8 +288,14 @@ func (p *planner) chooseDestination(partition *Partition, others []*Store, kept 
 		if store.IsUnreliable {
 			penalty += unreliablePenalty
 		}
-		if best == nil || penalty < bestPenalty || penalty == bestPenalty && p.getLoad(store) < p.getLoad(best) {
-			best, bestPenalty = store, penalty
+		candidate := rank{penalty: penalty, load: p.getLoad(store)}
+		if isRepair {
+			candidate.repairWork = p.measureRepairWork(store, partition)
+		} else if partition.isNew() {
+			candidate.load += p.computeOverlap(store, others)
+		}
+		if best == nil || candidate.precedes(bestRank) {
+			best, bestRank = store, candidate
 		}
 		if penalty == lowestPenalty {
 			idealCount++

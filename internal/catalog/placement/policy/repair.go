@@ -187,3 +187,31 @@ func (p *planner) chooseRepairReserve(partition *Partition, old *Store) reserve 
 	}
 	return p.uploadReserve
 }
+
+// needsCopy reports whether a member is absent or down, or has blocks to copy that no former member covers.
+func (p *Partition) needsCopy() bool {
+	return countFunc(p.Members, Member.isSource) < block.ReplicaCount && !p.IsMoving()
+}
+
+func (m Member) isSource() bool { return m.isUp() && !m.IsFilling() }
+
+// chargeRepair adds a partition that needs a copy to the repairBytes of its members.
+func (p *planner) chargeRepair(partition *Partition) {
+	if !partition.needsCopy() {
+		return
+	}
+	sourceCount := int64(countFunc(partition.Members, Member.isSource))
+	for _, member := range partition.Members {
+		if allocated := &p.allocations[member.Store.Index]; member.isSource() {
+			allocated.repairBytes += partition.Bytes / sourceCount
+		} else if member.isUp() {
+			allocated.repairBytes += partition.Bytes
+		}
+	}
+}
+
+// measureRepairWork ranks a destination of partition, because a repair lasts until its busiest disk has finished. The
+// unit is half of the partition, so that loads decide between stores with about the same work.
+func (p *planner) measureRepairWork(store *Store, partition *Partition) int64 {
+	return (4*p.allocations[store.Index].repairBytes/partition.Bytes + 1) / 2
+}
