@@ -3,6 +3,7 @@ package cowstore
 import (
 	"context"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -11,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/dircache"
 	"github.com/timbrel-animation/cowstore/internal/client/diskcache"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -37,6 +39,8 @@ type Client struct {
 	diskCache *diskcache.Cache
 	session   *session.Session
 	limiter   *admission.Limiter
+	// directoryCache is nil until NewDirectoryCache is called.
+	directoryCache atomic.Pointer[dircache.Cache]
 	// outage is nil if WithTimeout was given.
 	outage *outage.Waiter
 }

@@ -243,7 +243,7 @@ func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitRes
 	}
 	return t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		request.Operations, request.TreeNodes = encoded, nodes
-		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Commit, request)
+		return t.client.sendCommit(ctx, request)
 	})
 }
 

@@ -25,9 +25,22 @@ type DirectoryCache struct {
 // NewDirectoryCache returns an empty cache, which the caller closes before the Client. clock is monotonic, and goes on
 // while the machine is suspended.
 func (c *Client) NewDirectoryCache(clock func() time.Duration) *DirectoryCache {
-	return &DirectoryCache{client: c, copies: dircache.New(dircache.Options{
+	copies := dircache.New(dircache.Options{
 		Scheduler: c.options.scheduler, Clock: clock, Read: c.loadDirectories, Renew: c.renewCacheLease,
-	})}
+	})
+	c.directoryCache.Store(copies)
+	return &DirectoryCache{client: c, copies: copies}
+}
+
+// sendCommit lets the newest DirectoryCache keep the copies that the commit changes. Those of others are revoked.
+func (c *Client) sendCommit(ctx context.Context, request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+	send := func() (*protocol.CommitResult, error) {
+		return catalogclient.CallMutation(ctx, c.catalog, protocol.Commit, request)
+	}
+	if copies := c.directoryCache.Load(); copies != nil {
+		return copies.SendCommit(request, send)
+	}
+	return send()
 }
 
 func (c *Client) loadDirectories(

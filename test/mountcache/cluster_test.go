@@ -72,10 +72,10 @@ type cluster struct {
 	proxies  [2]*proxy
 	history  history
 	// getDelay returns the additional delay of a message.
-	getDelay        func(message) time.Duration
-	requestCounts   map[string]int
-	nextTransaction uint64
-	maxMarkCount    int
+	getDelay         func(message) time.Duration
+	requestCounts    map[string]int
+	lastTransactions map[rpc.Peer]block.TransactionID
+	maxMarkCount     int
 }
 
 // runCluster fails t if scenario returns an error, or if a cache gives a wrong answer.
@@ -88,6 +88,7 @@ func runCluster(t *testing.T, seed uint64, maxMarkCount int, scenario func(*clus
 	c := &cluster{
 		world: virtual.NewWorld(seed), machine: machine, database: state.NewDatabase(machine, state.NewLocalLog(machine)),
 		getDelay: func(message) time.Duration { return 0 }, requestCounts: map[string]int{}, maxMarkCount: maxMarkCount,
+		lastTransactions: map[rpc.Peer]block.TransactionID{},
 	}
 	c.network = virtual.NewNetwork(c.world, 200*time.Microsecond, func(virtual.Exchange) {})
 	c.main = c.world.StartProcess("main")
@@ -95,10 +96,11 @@ func runCluster(t *testing.T, seed uint64, maxMarkCount int, scenario func(*clus
 	require.NoError(t, namespace.Initialize(t.Context(), c.database, settings.Default()))
 	c.user, err = accesstest.AddWriter(c.database, "artist")
 	require.NoError(t, err)
-	grant, err := c.direct.OpenLease(rpc.WithPeer(t.Context(), administrator), &protocol.ClientInfo{})
-	require.NoError(t, err)
-	first, _ := block.LeaseID(grant.Lease).Transactions()
-	c.nextTransaction = uint64(first)
+	for _, peer := range []rpc.Peer{administrator, c.user} {
+		grant, err := c.direct.OpenLease(rpc.WithPeer(t.Context(), peer), &protocol.ClientInfo{})
+		require.NoError(t, err)
+		c.lastTransactions[peer], _ = block.LeaseID(grant.Lease).Transactions()
+	}
 	require.NoError(t, c.world.Run(c.main, func() {
 		for index := range c.replicas {
 			c.replicas[index] = c.startReplica(fmt.Sprint("catalog-", index))
@@ -236,11 +238,16 @@ func (p *proxy) RenewProxyCache(ctx context.Context, request *protocol.CacheRene
 	return callNode(ctx, p.cluster, p.Process, proxyIdentity, p.leader.Name, protocol.RenewProxyCache, request)
 }
 
+func (c *cluster) newCommit(peer rpc.Peer, operations []*protocol.Operation) *protocol.CommitRequest {
+	c.lastTransactions[peer]++
+	attempt := &protocol.Attempt{Transaction: uint64(c.lastTransactions[peer])}
+	return &protocol.CommitRequest{Attempt: attempt, Operations: operations}
+}
+
 // tryCommit sends operations to the leader once.
 func (c *cluster) tryCommit(operations ...*protocol.Operation) (*protocol.CommitResult, error) {
-	c.nextTransaction++
 	result, err := callNode(context.Background(), c, c.main, administrator, c.leader.Name, protocol.Commit,
-		&protocol.CommitRequest{Attempt: &protocol.Attempt{Transaction: c.nextTransaction}, Operations: operations})
+		c.newCommit(administrator, operations))
 	if err == nil {
 		err = result.Refusal.Decode()
 	}

@@ -167,3 +167,16 @@ func (m *mount) isCaching() bool {
 	m.checkProbes()
 	return m.missCount == missCount && m.cluster.requestCounts[protocol.LoadDirectories.Name] == loadCount
 }
+
+// commitOperations ignores the result. It sends the attempt tryCount times, as after lost responses. It runs in a task
+// of the mount.
+func (m *mount) commitOperations(tryCount int, operations ...*protocol.Operation) {
+	c := m.cluster
+	request := c.newCommit(c.user, operations)
+	_, _ = m.cache.SendCommit(request, func() (result *protocol.CommitResult, err error) {
+		for range tryCount {
+			result, err = callNode(context.Background(), c, m.Process, c.user, c.leader.Name, protocol.Commit, request)
+		}
+		return result, err
+	})
+}

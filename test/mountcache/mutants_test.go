@@ -21,6 +21,9 @@ const (
 	hubFile     = "proxy/mountcache/hub.go"
 	termFile    = "catalog/marks/term.go"
 	copiesFile  = "catalog/namespace/directory_copies.go"
+	guardFile   = "catalog/marks/guard.go"
+	ownFile     = "client/dircache/own_commits.go"
+	loadFile    = "client/dircache/load.go"
 	cacheFile   = "client/dircache/cache.go"
 )
 
@@ -67,9 +70,9 @@ var mutants = []struct{ name, file, original, replacement string }{
 	{"confirmation-without-serial", grantorFile, "s.unconfirmed[0].lastSequence <= sequence", "sequence > 0"},
 	{"lease-starts-at-grant", holderFile, "s.pollEnd = sendTime+", "s.pollEnd = h.options.Clock()+"},
 	{"subscription-without-mark", termFile, "err = t.waitForUpdate(ctx, added)", "_ = added"},
-	{"follower-lags", hubFile, "return !exists || count > startCount", "_ = count; return !exists"},
+	{"follower-lags", hubFile, " || current.startCount > startCount", ""},
 	{"subscription-during-revocation", termFile, " || t.revocationCounts[key] > 0", ""},
-	{"invalidated-listing-cached", "client/dircache/load.go", "return !isValid(key)", "return false"},
+	{"invalidated-listing-cached", loadFile, "!isValid(key) || ", ""},
 	{"invalidated-subscription-kept", hubFile, "!exists && isValid(key)", "!exists"},
 	{
 		"streams-reordered", holderFile, "if grant.LastSequence > s.receivedSequence",
@@ -82,9 +85,17 @@ var mutants = []struct{ name, file, original, replacement string }{
 			"g.options.Scheduler.Wait(ctx, pending.confirmed, max(0, s.leaseEnd-now)) }; return ctx.Err()",
 	},
 	{"lapsed-lease-awaited", grantorFile, "deadline: s.leaseEnd,", "deadline: now + protocol.HonoredCacheLeaseDuration,"},
+	{"owned-copy-answers-during-commit", loadFile, "c.commits.runningCount == 0", "true"},
+	{"owned-load-overlaps-commit", loadFile, "c.commits.startedCount != commitCount", "false"},
+	{"lost-update-ignored", ownFile, "c.replaceOwner()", ""},
+	{"unknown-outcome-keeps-owner", ownFile, "c.options.Scheduler.Uint64()|1", "cmp.Or(c.commits.owner, 1)"},
+	{"updates-applied-as-they-arrive", ownFile, "cmp.Compare(left.Revision, right.Revision)", "cmp.Compare(0, 0)"},
+	{"any-owner-is-exempt", guardFile, "!slices.Contains([]uint64{0, owner}, findOwner(tx, directory))", "false"},
+	{"leader-shares-owned-key", termFile, "current.owner != request.GetKeyOwner(key)", "current.owner == 1"},
+	{"proxy-shares-owned-key", hubFile, " || protocol.IsOwnedKey(key) && current.owner != owner", ""},
 	{"slow-mount-keeps-leases", grantorFile, " && !g.isSlow(s)", ""},
 	{"busy-directory-is-marked", termFile, "min(2*last.duration, maxBusyPeriod)", "last.duration"},
-	{"unmarked-keys-not-refused", "catalog/marks/commands.go", "return &state.DeclinedError", "" +
+	{"unmarked-keys-not-refused", guardFile, "return &state.DeclinedError", "" +
 		"keys = slices.DeleteFunc(keys, func(key uint64) bool { return markIndex.Get(tx, key) == 0 })\n" +
 		"return &state.DeclinedError"},
 }

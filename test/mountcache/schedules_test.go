@@ -76,7 +76,11 @@ func (s *schedule) runEpisode() {
 	for _, m := range s.mounts {
 		s.world.Schedule(s.drawDelay(episodeDuration/3), func() { m.startReading(40 * time.Millisecond) })
 	}
-	for _, event := range []func(){s.changeState, s.changeState, s.changeState, s.injectFault, s.injectFault} {
+	events := []func(){s.changeState, s.changeState, s.injectFault, s.injectFault}
+	for range 2 {
+		events = append(events, []func(){s.changeState, s.writeFromMount}[s.drawIndex(2)])
+	}
+	for _, event := range events {
 		s.main.Go(func() {
 			s.main.Sleep(s.drawDelay(episodeDuration * 2 / 3))
 			event()
@@ -98,7 +102,25 @@ func (s *schedule) changeState() {
 		_ = s.setGrant(protocol.Grant_Level(s.drawIndex(3)), []string{"/a", "/a/b", "/a/f", "/x"}[s.drawIndex(4)])
 		return
 	}
-	var operations []*protocol.Operation
+	_, _ = s.tryCommit(s.drawOperations()...)
+}
+
+// writeFromMount has a mount commit often enough to own directories.
+func (s *schedule) writeFromMount() {
+	m, path := s.mounts[s.drawIndex(len(s.mounts))], s.drawPath("f")
+	m.Go(func() {
+		for range 10 {
+			operations := []*protocol.Operation{newSymlink(path)}
+			if s.world.DrawBool(0.3) {
+				operations = s.drawOperations()
+			}
+			m.commitOperations(1+s.drawIndex(12)/11, operations...)
+			m.Sleep(s.drawDelay(60 * time.Millisecond))
+		}
+	})
+}
+
+func (s *schedule) drawOperations() (operations []*protocol.Operation) {
 	for range 1 + s.drawIndex(3)/2 {
 		movable := limits.JoinInodePath(s.directories[2], "")
 		operations = append(operations, []*protocol.Operation{
@@ -107,7 +129,7 @@ func (s *schedule) changeState() {
 			newRename(s.drawPath("f"), s.drawPath("f")), newRemoval("/a"), newRestore("/a"), newRestore("/a"),
 		}[s.drawIndex(9)])
 	}
-	_, _ = s.tryCommit(operations...)
+	return operations
 }
 
 func (s *schedule) injectFault() {

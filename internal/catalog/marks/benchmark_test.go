@@ -33,7 +33,7 @@ func BenchmarkGuard(b *testing.B) {
 			database, update := state.NewDatabase(machine, state.NewLocalLog(machine)), &protocol.MarkUpdate{}
 			require.NoError(b, namespace.Initialize(ctx, database, settings.Default()))
 			for index := range markCount {
-				update.AddedKeys = append(update.AddedKeys, protocol.NewContentKey(1<<40+index))
+				update.AddedMarks = append(update.AddedMarks, &protocol.CacheMark{Key: protocol.NewContentKey(1<<40 + index)})
 			}
 			_, err = updateMarksCommand.Propose(ctx, database, update)
 			require.NoError(b, err)
@@ -45,9 +45,9 @@ func BenchmarkGuard(b *testing.B) {
 			grant, err := service.OpenLease(ctx, &protocol.ClientInfo{})
 			require.NoError(b, err)
 
-			machine.SetGuard(func(tx *state.Tx) (err error) {
+			machine.SetGuard(func(tx *state.Tx, request, response any) (err error) {
 				for b.Loop() {
-					err = declineMarkedChanges(tx)
+					err = declineMarkedChanges(tx, request, response)
 				}
 				return err
 			})

@@ -4,11 +4,7 @@
 package marks
 
 import (
-	"slices"
-
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/catalog/access"
-	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -44,10 +40,10 @@ func applyUpdateMarks(tx *state.Tx, update *protocol.MarkUpdate) (*protocol.Empt
 	if update.Term != currentTerm.Get(tx) {
 		return nil, errTermEnded
 	}
-	for _, key := range update.AddedKeys {
-		if markIndex.Get(tx, key) == 0 {
-			markIndex.Add(tx, key, 1)
-			markTable.Put(tx, state.NewKey(key), &protocol.CacheMark{Key: key})
+	for _, added := range update.AddedMarks {
+		if markIndex.Get(tx, added.Key) == 0 {
+			markIndex.Add(tx, added.Key, 1)
+			markTable.Put(tx, state.NewKey(added.Key), added)
 		}
 	}
 	for _, key := range update.RemovedKeys {
@@ -59,25 +55,11 @@ func applyUpdateMarks(tx *state.Tx, update *protocol.MarkUpdate) (*protocol.Empt
 	return &protocol.Empty{}, nil
 }
 
-// declineMarkedChanges reports the unmarked keys too. The leader then refuses to mark them, so that a commit to many
-// directories does not meet a new mark at each attempt.
-func declineMarkedChanges(tx *state.Tx) error {
-	if markIndex.IsEmpty(tx) {
-		return nil
-	}
-	const usualKeyCount = 8
-	keys := access.AppendChangedKeys(namespace.AppendChangedKeys(make([]uint64, 0, usualKeyCount), tx), tx)
-	if !slices.ContainsFunc(keys, func(key uint64) bool { return markIndex.Get(tx, key) != 0 }) {
-		return nil
-	}
-	return &state.DeclinedError{Keys: slices.Compact(slices.Sorted(slices.Values(keys)))}
-}
-
-func listMarkedKeys(reader state.Reader) (keys []uint64) {
+func listMarks(reader state.Reader) (marks []*protocol.CacheMark) {
 	for _, mark := range markTable.Scan(reader, nil, nil) {
-		keys = append(keys, mark.Key)
+		marks = append(marks, mark)
 	}
-	return keys
+	return marks
 }
 
 func hasMarks(reader state.Reader) bool {

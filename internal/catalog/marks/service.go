@@ -72,7 +72,7 @@ func (s *Service) SubscribeCache(
 	if err != nil {
 		return nil, err
 	}
-	keys, err := t.subscribeSession(ctx, request.Session, request.Keys)
+	keys, err := t.subscribeSession(ctx, request)
 	return &protocol.CacheSubscription{Keys: keys}, err
 }
 

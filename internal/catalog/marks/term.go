@@ -57,6 +57,8 @@ type mark struct {
 	// added is closed once the state has the mark, or the term has ended.
 	added      <-chan struct{}
 	expiryTime time.Duration
+	// owner is 0 unless the key is an owned one.
+	owner uint64
 }
 
 type busyPeriod struct{ end, duration time.Duration }
@@ -75,8 +77,8 @@ func beginTerm(leadership context.Context, options Options) (*term, error) {
 	}
 	now := options.Scheduler.Now()
 	t := &term{Options: options, id: *id, earlierLeaseEnd: now, revocationCounts: map[uint64]int{}}
-	keys, err := state.Query(leadership, options.Database, func(reader state.Reader) ([]uint64, error) {
-		return listMarkedKeys(reader), nil
+	inherited, err := state.Query(leadership, options.Database, func(reader state.Reader) ([]*protocol.CacheMark, error) {
+		return listMarks(reader), nil
 	})
 	if err != nil {
 		return nil, err
@@ -86,8 +88,8 @@ func beginTerm(leadership context.Context, options Options) (*term, error) {
 	t.busyKeys, _ = simplelru.NewLRU[uint64, busyPeriod](maxBusyKeyCount, nil)
 	added := make(chan struct{})
 	close(added)
-	for _, key := range keys {
-		t.marks.Add(key, mark{added: added, expiryTime: now})
+	for _, row := range inherited {
+		t.marks.Add(row.Key, mark{added: added, expiryTime: now, owner: row.Owner})
 		t.earlierLeaseEnd = now + protocol.HonoredCacheLeaseDuration
 	}
 	maxKeyCount := subscriptionsPerMark * options.MaxMarkCount
@@ -103,8 +105,8 @@ func beginTerm(leadership context.Context, options Options) (*term, error) {
 func (t *term) isActive() bool { return t != nil && t.ctx.Err() == nil }
 
 // subscribeSession returns those of the requested keys that it has subscribed the session to, once they are marked.
-func (t *term) subscribeSession(ctx context.Context, session uint64, requestedKeys []uint64) ([]uint64, error) {
-	keys, additions, err := t.addSubscriptions(session, requestedKeys)
+func (t *term) subscribeSession(ctx context.Context, request *protocol.CacheSubscription) ([]uint64, error) {
+	keys, additions, err := t.addSubscriptions(request)
 	for _, added := range additions {
 		if err == nil {
 			err = t.waitForUpdate(ctx, added)
@@ -113,21 +115,21 @@ func (t *term) subscribeSession(ctx context.Context, session uint64, requestedKe
 	return keys, err
 }
 
-func (t *term) addSubscriptions(session uint64, requested []uint64) (keys []uint64, _ []<-chan struct{}, _ error) {
+func (t *term) addSubscriptions(request *protocol.CacheSubscription) (keys []uint64, _ []<-chan struct{}, _ error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	now, markCount := t.Scheduler.Now(), t.marks.Len()
-	for _, key := range requested {
-		isMarked := t.marks.Contains(key)
+	for _, key := range request.Keys {
+		current, isMarked := t.marks.Peek(key)
 		if busy, isBusy := t.busyKeys.Peek(key); isBusy && now < busy.end || t.revocationCounts[key] > 0 ||
-			!isMarked && markCount >= t.MaxMarkCount {
+			!isMarked && markCount >= t.MaxMarkCount || isMarked && current.owner != request.GetKeyOwner(key) {
 			continue
 		}
 		if keys = append(keys, key); !isMarked {
 			markCount++
 		}
 	}
-	if isSubscribed, err := t.proxies.Subscribe(session, keys); !isSubscribed {
+	if isSubscribed, err := t.proxies.Subscribe(request.Session, keys); !isSubscribed {
 		return nil, nil, err
 	}
 	additions := make([]<-chan struct{}, len(keys))
@@ -135,7 +137,8 @@ func (t *term) addSubscriptions(session uint64, requested []uint64) (keys []uint
 		current, isMarked := t.marks.Peek(key)
 		if !isMarked {
 			next := t.getNextUpdate()
-			next.AddedKeys, current.added = append(next.AddedKeys, key), next.done
+			current.added, current.owner = next.done, request.GetKeyOwner(key)
+			next.AddedMarks = append(next.AddedMarks, &protocol.CacheMark{Key: key, Owner: current.owner})
 		}
 		current.expiryTime, additions[index] = now+markLifetime, current.added
 		t.marks.Add(key, current)
@@ -256,7 +259,7 @@ func (t *term) proposeUpdates() {
 		if next == nil {
 			return
 		}
-		if t.isActive() && len(next.AddedKeys)+len(next.RemovedKeys) > 0 {
+		if t.isActive() && len(next.AddedMarks)+len(next.RemovedKeys) > 0 {
 			if _, err := updateMarksCommand.Propose(t.ctx, t.Database, &next.MarkUpdate); err != nil {
 				t.end()
 			}

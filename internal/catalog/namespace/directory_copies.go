@@ -39,6 +39,34 @@ func AppendChangedKeys(keys []uint64, tx *state.Tx) []uint64 {
 	return keys
 }
 
+// ListEntryChanges returns those writes of the command of tx that change the content of a selected directory.
+func ListEntryChanges(tx *state.Tx, isSelected func(directory uint64) bool) (changes []*protocol.EntryChange) {
+	for written := range entries.ScanChanges(tx) {
+		change := &protocol.EntryChange{Directory: written.Key.Uint64(0)}
+		if written.Before.GetType() == directoryType {
+			change.PreviousSubdirectory = written.Before.Inode
+		}
+		if isSelected(change.Directory) || isSelected(change.PreviousSubdirectory) {
+			change.Entry = encodeEntry(written.Key.Text(1), written.After)
+			changes = append(changes, change)
+		}
+	}
+	return changes
+}
+
+// encodeEntry modifies file, which may be nil.
+func encodeEntry(name string, file *protocol.FileInfo) *protocol.DirectoryEntry {
+	entry := &protocol.DirectoryEntry{Name: name}
+	if file != nil {
+		file.StartRevision = 0
+		entry.File, _ = protocodec.AppendMessage(nil, file) // It has just been decoded.
+	}
+	if file.GetType() == directoryType {
+		entry.Subdirectory = file.Inode
+	}
+	return entry
+}
+
 // ReadDirectories returns copies of directories for the cache of a mount. It returns none if the requested directory is
 // absent or unreadable: Lookup has the exact error.
 func (s *Service) ReadDirectories(
@@ -53,6 +81,9 @@ func (s *Service) ReadDirectories(
 		copier := &directoryCopier{
 			reader: reader, permissions: access.LoadPermissions(reader, peer), userKey: protocol.NewUserKey(peer.Name),
 			now: s.options.Scheduler.WallTime().UnixNano(),
+		}
+		if request.Owner != 0 {
+			copier.ownedDirectory = request.Directory
 		}
 		if directory := copier.resolveInode(request.Directory); directory != nil {
 			copier.copySubtree(directory, request.FirstName, int(min(max(request.MaxLength, 1), pageEntryCount)), true)
@@ -72,6 +103,8 @@ type directoryCopier struct {
 	permissions access.Permissions
 	userKey     uint64
 	now         int64
+	// ownedDirectory, unless it is 0, is one whose recent changes are those of the caller.
+	ownedDirectory uint64
 
 	copies         []*protocol.DirectoryCopy
 	rowCount, size int
@@ -127,15 +160,13 @@ func (c *directoryCopier) copyDirectory(
 			names.End = name
 			break
 		}
-		entry := &protocol.DirectoryEntry{Name: name}
 		if file.Type == directoryType {
-			entry.Subdirectory, subdirectories = file.Inode, append(subdirectories, child)
-		} else if c.isRecent(file) {
+			subdirectories = append(subdirectories, child)
+		} else if c.isRecent(file) && read.Directory.Inode != c.ownedDirectory {
 			read.IsUncacheable = true
 			return nil
 		}
-		file.StartRevision = 0
-		entry.File, _ = protocodec.AppendMessage(nil, file) // It has just been decoded.
+		entry := encodeEntry(name, file)
 		copied, c.size = append(copied, entry), c.size+len(name)+len(entry.File)
 	}
 	isComplete := firstName == "" && names.End == ""
@@ -155,6 +186,9 @@ func (c *directoryCopier) appendCopy(directory *resolvedPath) *protocol.Director
 	read := &protocol.DirectoryCopy{
 		Directory: file, Keys: []uint64{c.userKey, protocol.NewContentKey(file.Inode)},
 		IsUncacheable: c.isRecent(file), HidesEntries: !readsTree(c.permissions, file.Path),
+	}
+	if file.Inode == c.ownedDirectory {
+		read.Keys[1], read.IsUncacheable = protocol.NewOwnedKey(file.Inode), false
 	}
 	for _, ancestor := range directory.ancestors {
 		if ancestor != rootInode {

@@ -37,8 +37,9 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 		var response *Response
 		err := tx.Try(func() error {
 			return machine.applyChecked(func() (err error) {
-				if response, err = apply(tx, decodeCommand[Request](encoded)); err == nil && machine.guard != nil {
-					err = machine.guard(tx)
+				request := decodeCommand[Request](encoded)
+				if response, err = apply(tx, request); err == nil && machine.guard != nil {
+					err = machine.guard(tx, request, response)
 				}
 				return err
 			})

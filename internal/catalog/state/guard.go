@@ -21,8 +21,8 @@ func (e *DeclinedError) Error() string {
 }
 
 // SetGuard sets the function that examines the writes of each successful command, and may return a *DeclinedError. It
-// must be deterministic. It precedes the first Apply.
-func (m *Machine) SetGuard(guard func(*Tx) error) { m.guard = guard }
+// must be deterministic. It gets pointers to the command's Request and Response. It precedes the first Apply.
+func (m *Machine) SetGuard(guard func(tx *Tx, request, response any) error) { m.guard = guard }
 
 // SetDeclineHandler sets the function that removes the cause of a decline, after which the command is proposed again.
 // Its error is that of the proposal. It precedes the first proposal.

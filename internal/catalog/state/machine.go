@@ -64,7 +64,7 @@ type Machine struct {
 	// isAppliedElsewhere is nil until SetPanicCheck is called.
 	isAppliedElsewhere func(index uint64) bool
 	// guard is nil until SetGuard is called.
-	guard func(*Tx) error
+	guard func(tx *Tx, request, response any) error
 
 	// copyMutex orders the changes of copyIndex and of its file.
 	copyMutex sync.Mutex

@@ -51,7 +51,8 @@ type Cache struct {
 	copies  map[uint64]*directoryCopy
 	recency *lru.Cache[uint64, *directoryCopy]
 	// loads has, for each directory that is being requested, a channel that is closed afterwards.
-	loads map[uint64]chan struct{}
+	loads   map[uint64]chan struct{}
+	commits ownCommits
 }
 
 // New returns an empty Cache. The caller closes it.
@@ -180,7 +181,7 @@ func (c *Cache) invalidateKeys(keys []uint64) func(context.Context) error {
 	sharedKeys := map[uint64]bool{}
 	for _, key := range keys {
 		if directory, isContent := protocol.DecodeContentKey(key); isContent {
-			c.invalidateCopy(directory)
+			c.invalidateCopy(directory, key)
 		} else {
 			sharedKeys[key] = true
 		}
@@ -197,8 +198,8 @@ func (c *Cache) invalidateKeys(keys []uint64) func(context.Context) error {
 }
 
 // invalidateCopy saves the request that would only find the directory busy. It requires the mutex.
-func (c *Cache) invalidateCopy(directory uint64) {
-	if cached := c.copies[directory]; cached != nil && cached.directory != nil {
+func (c *Cache) invalidateCopy(directory, key uint64) {
+	if cached := c.copies[directory]; cached != nil && slices.Contains(cached.keys, key) {
 		c.storeUncacheable(directory)
 	}
 }

@@ -23,6 +23,8 @@ type directoryCopy struct {
 
 	keys         []uint64
 	hidesEntries bool
+	// isOwned means that the commits of this cache's client update the copy instead of revoking it.
+	isOwned bool
 	// ranges are sorted, and neither overlap nor touch. entries has the names in them, sorted.
 	ranges  []*protocol.NameRange
 	entries []*protocol.DirectoryEntry
@@ -34,7 +36,7 @@ type directoryCopy struct {
 func newDirectoryCopy(read *protocol.DirectoryCopy) *directoryCopy {
 	return &directoryCopy{
 		inode: read.Directory.GetInode(), directory: read.Directory, keys: read.Keys, hidesEntries: read.HidesEntries,
-		size: proto.Size(read.Directory) + 8*len(read.Keys),
+		isOwned: slices.ContainsFunc(read.Keys, protocol.IsOwnedKey), size: proto.Size(read.Directory) + 8*len(read.Keys),
 	}
 }
 
@@ -75,10 +77,7 @@ func (c *directoryCopy) addRange(read *protocol.DirectoryCopy) {
 	if read.Names == nil {
 		return
 	}
-	lower, upper := c.findBounds(read.Names.First, read.Names.End)
-	c.size += measureEntries(read.Entries) - measureEntries(c.entries[lower:upper])
-	c.entries = slices.Replace(c.entries, lower, upper, read.Entries...)
-
+	c.replaceEntries(read.Names.First, read.Names.End, read.Entries)
 	merged := &protocol.NameRange{First: read.Names.First, End: read.Names.End}
 	c.size -= entryOverhead * len(c.ranges)
 	c.ranges = slices.DeleteFunc(c.ranges, func(other *protocol.NameRange) bool {
@@ -95,6 +94,24 @@ func (c *directoryCopy) addRange(read *protocol.DirectoryCopy) {
 	})
 	c.ranges = slices.Insert(c.ranges, index, merged)
 	c.size += entryOverhead * len(c.ranges)
+}
+
+// replaceEntry stores entry, or removes its name if it has no file. It ignores a name outside the ranges.
+func (c *directoryCopy) replaceEntry(entry *protocol.DirectoryEntry) {
+	if c.findRange(entry.Name) == nil {
+		return
+	}
+	var replacement []*protocol.DirectoryEntry
+	if len(entry.File) > 0 {
+		replacement = append(replacement, entry)
+	}
+	c.replaceEntries(entry.Name, entry.Name+"\x00", replacement)
+}
+
+func (c *directoryCopy) replaceEntries(first, end string, entries []*protocol.DirectoryEntry) {
+	lower, upper := c.findBounds(first, end)
+	c.size += measureEntries(entries) - measureEntries(c.entries[lower:upper])
+	c.entries = slices.Replace(c.entries, lower, upper, entries...)
 }
 
 func measureEntries(entries []*protocol.DirectoryEntry) (size int) {

@@ -41,11 +41,12 @@ func (c *Cache) useCopy(ctx context.Context, q query, use func(*directoryCopy)) 
 	defer c.mutex.Unlock()
 	for roundCount := 0; ; roundCount++ {
 		cached, _ := c.recency.Get(q.directory)
-		if q.isAnsweredBy(cached) {
+		if q.isAnsweredBy(cached) && (!cached.isOwned || c.commits.runningCount == 0) {
 			use(cached)
 			return nil
 		}
-		if roundCount == maxRoundCount || c.isUncacheable(cached) || ctx.Err() != nil {
+		owner, isLoadable := c.selectOwner(q.directory, cached)
+		if !isLoadable || roundCount == maxRoundCount || ctx.Err() != nil {
 			return ErrUncached
 		}
 		// The response to another call's request may be older than this call, so only its cacheable copies count.
@@ -53,7 +54,7 @@ func (c *Cache) useCopy(ctx context.Context, q query, use func(*directoryCopy)) 
 			sched.RunUnlocked(&c.mutex, func() { c.options.Scheduler.Wait(ctx, done, sched.NoTimeout) })
 			continue
 		}
-		read, err := c.loadDirectories(ctx, c.newRequest(q, cached))
+		read, err := c.loadDirectories(ctx, c.newRequest(q, cached, owner))
 		if err != nil {
 			return err
 		}
@@ -71,8 +72,11 @@ func (c *Cache) isUncacheable(cached *directoryCopy) bool {
 }
 
 // newRequest requires the mutex.
-func (c *Cache) newRequest(q query, cached *directoryCopy) *protocol.ReadDirectoriesRequest {
-	request := &protocol.ReadDirectoriesRequest{Directory: q.directory, MaxLength: max(q.length, initialLength)}
+func (c *Cache) newRequest(q query, cached *directoryCopy, owner uint64) *protocol.ReadDirectoriesRequest {
+	request := &protocol.ReadDirectoriesRequest{Directory: q.directory, MaxLength: initialLength, Owner: owner}
+	if owner != 0 {
+		request.MaxLength = lookupLength // The leader refuses it if many mounts write there.
+	}
 	if q.length > lookupLength || q.length != 0 && cached != nil && len(cached.ranges) > 0 {
 		request.FirstName, request.MaxLength = q.name, q.length
 	}
@@ -107,7 +111,8 @@ func (c *Cache) loadDirectories(
 	}
 	var response *protocol.ReadDirectoriesResponse
 	var err error
-	sched.RunUnlocked(&c.mutex, func() { response, err = c.fetchCopies(ctx, request) })
+	commitCount := c.commits.startedCount
+	sched.RunUnlocked(&c.mutex, func() { response, err = c.fetchCopies(ctx, request, commitCount) })
 	for _, directory := range directories {
 		delete(c.loads, directory)
 	}
@@ -124,8 +129,9 @@ func (c *Cache) loadDirectories(
 	return nil, ErrUncached
 }
 
+// fetchCopies stores no owned copy if a commit has started since there were commitCount: it may lack that one.
 func (c *Cache) fetchCopies(
-	ctx context.Context, request *protocol.ReadDirectoriesRequest,
+	ctx context.Context, request *protocol.ReadDirectoriesRequest, commitCount uint64,
 ) (response *protocol.ReadDirectoriesResponse, err error) {
 	read := func(session uint64) (err error) {
 		request.Session = session
@@ -135,11 +141,20 @@ func (c *Cache) fetchCopies(
 	adopt := func(isValid func(key uint64) bool) {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
+		isOutdated := func(key uint64) bool {
+			return !isValid(key) || protocol.IsOwnedKey(key) && c.commits.startedCount != commitCount
+		}
+		if c.commits.owner == 0 && c.lease != nil {
+			c.replaceOwner()
+		}
 		// The requested directory is stored last, so that the others do not evict it.
 		for _, read := range slices.Backward(response.Copies) {
-			if read.IsUncacheable || slices.ContainsFunc(read.Keys, func(key uint64) bool { return !isValid(key) }) {
-				c.storeUncacheable(read.Directory.GetInode())
-			} else {
+			switch directory := read.Directory.GetInode(); {
+			case directory != request.Directory && c.copies[directory] != nil:
+				// What is known of a prefetched directory is at least as useful.
+			case read.IsUncacheable || slices.ContainsFunc(read.Keys, isOutdated):
+				c.storeUncacheable(directory)
+			default:
 				c.mergeCopy(read)
 			}
 		}
@@ -155,7 +170,7 @@ func (c *Cache) fetchCopies(
 // mergeCopy starts over with a copy that has half of the capacity. It requires the mutex.
 func (c *Cache) mergeCopy(read *protocol.DirectoryCopy) {
 	cached := c.copies[read.Directory.GetInode()]
-	if cached == nil || cached.directory == nil || cached.size > c.options.Capacity/2 {
+	if cached == nil || !slices.Equal(cached.keys, read.Keys) || cached.size > c.options.Capacity/2 {
 		cached = newDirectoryCopy(read)
 	}
 	cached.addRange(read)

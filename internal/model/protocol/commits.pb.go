@@ -759,7 +759,9 @@ type CommitRequest struct {
 	// The leader refuses the commit if another lease locks one of these. They are not logged.
 	UnlockedNames []*DirectoryName `protobuf:"bytes,8,rep,name=unlocked_names,json=unlockedNames,proto3" json:"unlocked_names,omitempty"`
 	// From the holder of a turn, at feature level 3: its new tree nodes, for the next holders. They are not logged.
-	TreeNodes     []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
+	TreeNodes []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
+	// At feature level 3, the commit does not revoke this owner's copies of directories. Its result has their changes.
+	CacheOwner    uint64 `protobuf:"fixed64,25,opt,name=cache_owner,json=cacheOwner,proto3" json:"cache_owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -829,6 +831,13 @@ func (x *CommitRequest) GetTreeNodes() []*TreeNode {
 	return nil
 }
 
+func (x *CommitRequest) GetCacheOwner() uint64 {
+	if x != nil {
+		return x.CacheOwner
+	}
+	return 0
+}
+
 // CommitResult is a logged outcome: committed if refusal is absent, otherwise refused for good.
 type CommitResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -843,8 +852,10 @@ type CommitResult struct {
 	AppendShift int64 `protobuf:"varint,5,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
 	// The deleted entries below the restored directories that stay deleted. It is not logged.
 	OmittedDeletionCount uint64 `protobuf:"varint,6,opt,name=omitted_deletion_count,json=omittedDeletionCount,proto3" json:"omitted_deletion_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// For the request's cache_owner. It is not stored, so a repeated attempt lacks it.
+	CacheUpdate   *CacheUpdate `protobuf:"bytes,25,opt,name=cache_update,json=cacheUpdate,proto3" json:"cache_update,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResult) Reset() {
@@ -917,6 +928,13 @@ func (x *CommitResult) GetOmittedDeletionCount() uint64 {
 		return x.OmittedDeletionCount
 	}
 	return 0
+}
+
+func (x *CommitResult) GetCacheUpdate() *CacheUpdate {
+	if x != nil {
+		return x.CacheUpdate
+	}
+	return nil
 }
 
 // BlockChange replaces one slot. Slots are encoded tree.Slot values; empty is a hole.
@@ -1224,7 +1242,7 @@ var File_internal_model_protocol_commits_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\n" +
-	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\">\n" +
+	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\x1a)internal/model/protocol/mount_cache.proto\">\n" +
 	"\fPrecondition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x83\x02\n" +
@@ -1278,7 +1296,7 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\aAttempt\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12'\n" +
-	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\x9d\x02\n" +
+	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xbe\x02\n" +
 	"\rCommitRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x127\n" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
@@ -1287,14 +1305,17 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"operations\x12>\n" +
 	"\x0eunlocked_names\x18\b \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\x121\n" +
 	"\n" +
-	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\"\x95\x02\n" +
+	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\x12\x1f\n" +
+	"\vcache_owner\x18\x19 \x01(\x06R\n" +
+	"cacheOwner\"\xcf\x02\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
 	"\x10failed_operation\x18\x03 \x01(\rR\x0ffailedOperation\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\acurrent\x12!\n" +
 	"\fappend_shift\x18\x05 \x01(\x03R\vappendShift\x124\n" +
-	"\x16omitted_deletion_count\x18\x06 \x01(\x04R\x14omittedDeletionCount\"Y\n" +
+	"\x16omitted_deletion_count\x18\x06 \x01(\x04R\x14omittedDeletionCount\x128\n" +
+	"\fcache_update\x18\x19 \x01(\v2\x15.cowstore.CacheUpdateR\vcacheUpdate\"Y\n" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
@@ -1357,7 +1378,8 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*TreeNode)(nil),                  // 21: cowstore.TreeNode
 	(*Error)(nil),                     // 22: cowstore.Error
 	(*FileInfo)(nil),                  // 23: cowstore.FileInfo
-	(*View)(nil),                      // 24: cowstore.View
+	(*CacheUpdate)(nil),               // 24: cowstore.CacheUpdate
+	(*View)(nil),                      // 25: cowstore.View
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1380,15 +1402,16 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	22, // 17: cowstore.CommitResult.refusal:type_name -> cowstore.Error
 	23, // 18: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
 	23, // 19: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	9,  // 20: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 21: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 22: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	24, // 23: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 20: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
+	9,  // 21: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 22: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	9,  // 23: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	25, // 24: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }
@@ -1399,6 +1422,7 @@ func file_internal_model_protocol_commits_proto_init() {
 	file_internal_model_protocol_common_proto_init()
 	file_internal_model_protocol_files_proto_init()
 	file_internal_model_protocol_locks_proto_init()
+	file_internal_model_protocol_mount_cache_proto_init()
 	file_internal_model_protocol_commits_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_model_protocol_commits_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_Write)(nil),

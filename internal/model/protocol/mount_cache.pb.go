@@ -220,9 +220,11 @@ func (x *CacheGrant) GetHasLease() bool {
 
 // CacheSubscription lists the requested keys, or in a response those that are marked and subscribed.
 type CacheSubscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Session       uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
-	Keys          []uint64               `protobuf:"varint,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Session uint64                 `protobuf:"fixed64,1,opt,name=session,proto3" json:"session,omitempty"`
+	Keys    []uint64               `protobuf:"varint,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The owner of the owned keys among them.
+	Owner         uint64 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +273,13 @@ func (x *CacheSubscription) GetKeys() []uint64 {
 	return nil
 }
 
+func (x *CacheSubscription) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
 type ReadDirectoriesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The inode of the directory of which at most max_length entries are requested, from first_name on.
@@ -280,7 +289,9 @@ type ReadDirectoriesRequest struct {
 	// Further directories, which the response may omit.
 	PrefetchedDirectories []uint64 `protobuf:"varint,4,rep,packed,name=prefetched_directories,json=prefetchedDirectories,proto3" json:"prefetched_directories,omitempty"`
 	// Set for LoadDirectories only.
-	Session       uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	Session uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
+	// If not 0, the copy of directory depends on its owned key, and stays valid across the commits with this cache_owner.
+	Owner         uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +357,13 @@ func (x *ReadDirectoriesRequest) GetPrefetchedDirectories() []uint64 {
 func (x *ReadDirectoriesRequest) GetSession() uint64 {
 	if x != nil {
 		return x.Session
+	}
+	return 0
+}
+
+func (x *ReadDirectoriesRequest) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -601,11 +619,135 @@ func (x *DirectoryEntry) GetSubdirectory() uint64 {
 	return 0
 }
 
+// CacheUpdate is what a commit with a cache_owner has changed.
+type CacheUpdate struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Revision           uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	ChangedDirectories []uint64               `protobuf:"varint,2,rep,packed,name=changed_directories,json=changedDirectories,proto3" json:"changed_directories,omitempty"`
+	// The writes that concern the owner's copies, in their order.
+	Changes       []*EntryChange `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CacheUpdate) Reset() {
+	*x = CacheUpdate{}
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CacheUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CacheUpdate) ProtoMessage() {}
+
+func (x *CacheUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CacheUpdate.ProtoReflect.Descriptor instead.
+func (*CacheUpdate) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CacheUpdate) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *CacheUpdate) GetChangedDirectories() []uint64 {
+	if x != nil {
+		return x.ChangedDirectories
+	}
+	return nil
+}
+
+func (x *CacheUpdate) GetChanges() []*EntryChange {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+type EntryChange struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// It has only the name if the entry was removed.
+	Entry *DirectoryEntry `protobuf:"bytes,2,opt,name=entry,proto3" json:"entry,omitempty"`
+	// The subdirectory that had the name before, or 0.
+	PreviousSubdirectory uint64 `protobuf:"varint,3,opt,name=previous_subdirectory,json=previousSubdirectory,proto3" json:"previous_subdirectory,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *EntryChange) Reset() {
+	*x = EntryChange{}
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryChange) ProtoMessage() {}
+
+func (x *EntryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryChange.ProtoReflect.Descriptor instead.
+func (*EntryChange) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *EntryChange) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *EntryChange) GetEntry() *DirectoryEntry {
+	if x != nil {
+		return x.Entry
+	}
+	return nil
+}
+
+func (x *EntryChange) GetPreviousSubdirectory() uint64 {
+	if x != nil {
+		return x.PreviousSubdirectory
+	}
+	return 0
+}
+
 // MarkUpdate is a command of the catalog's log. It adds marks and then removes marks, unless a later term has begun.
 type MarkUpdate struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	AddedKeys     []uint64               `protobuf:"varint,2,rep,packed,name=added_keys,json=addedKeys,proto3" json:"added_keys,omitempty"`
+	AddedMarks    []*CacheMark           `protobuf:"bytes,2,rep,name=added_marks,json=addedMarks,proto3" json:"added_marks,omitempty"`
 	RemovedKeys   []uint64               `protobuf:"varint,3,rep,packed,name=removed_keys,json=removedKeys,proto3" json:"removed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -613,7 +755,7 @@ type MarkUpdate struct {
 
 func (x *MarkUpdate) Reset() {
 	*x = MarkUpdate{}
-	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +767,7 @@ func (x *MarkUpdate) String() string {
 func (*MarkUpdate) ProtoMessage() {}
 
 func (x *MarkUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +780,7 @@ func (x *MarkUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkUpdate.ProtoReflect.Descriptor instead.
 func (*MarkUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MarkUpdate) GetTerm() uint64 {
@@ -648,9 +790,9 @@ func (x *MarkUpdate) GetTerm() uint64 {
 	return 0
 }
 
-func (x *MarkUpdate) GetAddedKeys() []uint64 {
+func (x *MarkUpdate) GetAddedMarks() []*CacheMark {
 	if x != nil {
-		return x.AddedKeys
+		return x.AddedMarks
 	}
 	return nil
 }
@@ -664,15 +806,17 @@ func (x *MarkUpdate) GetRemovedKeys() []uint64 {
 
 // CacheMark is a row of the catalog.
 type CacheMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   uint64                 `protobuf:"varint,1,opt,name=key,proto3" json:"key,omitempty"`
+	// Set for an owned key.
+	Owner         uint64 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CacheMark) Reset() {
 	*x = CacheMark{}
-	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +828,7 @@ func (x *CacheMark) String() string {
 func (*CacheMark) ProtoMessage() {}
 
 func (x *CacheMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_mount_cache_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,12 +841,19 @@ func (x *CacheMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheMark.ProtoReflect.Descriptor instead.
 func (*CacheMark) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_mount_cache_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CacheMark) GetKey() uint64 {
 	if x != nil {
 		return x.Key
+	}
+	return 0
+}
+
+func (x *CacheMark) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
 	}
 	return 0
 }
@@ -727,10 +878,11 @@ const file_internal_model_protocol_mount_cache_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12)\n" +
 	"\x10invalidated_keys\x18\x02 \x03(\x04R\x0finvalidatedKeys\x12#\n" +
 	"\rlast_sequence\x18\x03 \x01(\x04R\flastSequence\x12\x1b\n" +
-	"\thas_lease\x18\x04 \x01(\bR\bhasLease\"A\n" +
+	"\thas_lease\x18\x04 \x01(\bR\bhasLease\"W\n" +
 	"\x11CacheSubscription\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\x04R\x04keys\"\xc5\x01\n" +
+	"\x04keys\x18\x02 \x03(\x04R\x04keys\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\x06R\x05owner\"\xdb\x01\n" +
 	"\x16ReadDirectoriesRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -738,7 +890,8 @@ const file_internal_model_protocol_mount_cache_proto_rawDesc = "" +
 	"\n" +
 	"max_length\x18\x03 \x01(\rR\tmaxLength\x125\n" +
 	"\x16prefetched_directories\x18\x04 \x03(\x04R\x15prefetchedDirectories\x12\x18\n" +
-	"\asession\x18\x05 \x01(\x06R\asession\"J\n" +
+	"\asession\x18\x05 \x01(\x06R\asession\x12\x14\n" +
+	"\x05owner\x18\x06 \x01(\x06R\x05owner\"J\n" +
 	"\x17ReadDirectoriesResponse\x12/\n" +
 	"\x06copies\x18\x01 \x03(\v2\x17.cowstore.DirectoryCopyR\x06copies\"\x80\x02\n" +
 	"\rDirectoryCopy\x120\n" +
@@ -754,15 +907,24 @@ const file_internal_model_protocol_mount_cache_proto_rawDesc = "" +
 	"\x0eDirectoryEntry\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x12\"\n" +
-	"\fsubdirectory\x18\x03 \x01(\x04R\fsubdirectory\"b\n" +
+	"\fsubdirectory\x18\x03 \x01(\x04R\fsubdirectory\"\x8b\x01\n" +
+	"\vCacheUpdate\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12/\n" +
+	"\x13changed_directories\x18\x02 \x03(\x04R\x12changedDirectories\x12/\n" +
+	"\achanges\x18\x03 \x03(\v2\x15.cowstore.EntryChangeR\achanges\"\x90\x01\n" +
+	"\vEntryChange\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12.\n" +
+	"\x05entry\x18\x02 \x01(\v2\x18.cowstore.DirectoryEntryR\x05entry\x123\n" +
+	"\x15previous_subdirectory\x18\x03 \x01(\x04R\x14previousSubdirectory\"y\n" +
 	"\n" +
 	"MarkUpdate\x12\x12\n" +
-	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1d\n" +
-	"\n" +
-	"added_keys\x18\x02 \x03(\x04R\taddedKeys\x12!\n" +
-	"\fremoved_keys\x18\x03 \x03(\x04R\vremovedKeys\"\x1d\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x124\n" +
+	"\vadded_marks\x18\x02 \x03(\v2\x13.cowstore.CacheMarkR\n" +
+	"addedMarks\x12!\n" +
+	"\fremoved_keys\x18\x03 \x03(\x04R\vremovedKeys\"3\n" +
 	"\tCacheMark\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\x04R\x03keyB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05ownerB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_mount_cache_proto_rawDescOnce sync.Once
@@ -777,7 +939,7 @@ func file_internal_model_protocol_mount_cache_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_mount_cache_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_mount_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_model_protocol_mount_cache_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_model_protocol_mount_cache_proto_goTypes = []any{
 	(CacheRenewal_Kind)(0),          // 0: cowstore.CacheRenewal.Kind
 	(*CacheRenewal)(nil),            // 1: cowstore.CacheRenewal
@@ -788,21 +950,26 @@ var file_internal_model_protocol_mount_cache_proto_goTypes = []any{
 	(*DirectoryCopy)(nil),           // 6: cowstore.DirectoryCopy
 	(*NameRange)(nil),               // 7: cowstore.NameRange
 	(*DirectoryEntry)(nil),          // 8: cowstore.DirectoryEntry
-	(*MarkUpdate)(nil),              // 9: cowstore.MarkUpdate
-	(*CacheMark)(nil),               // 10: cowstore.CacheMark
-	(*FileInfo)(nil),                // 11: cowstore.FileInfo
+	(*CacheUpdate)(nil),             // 9: cowstore.CacheUpdate
+	(*EntryChange)(nil),             // 10: cowstore.EntryChange
+	(*MarkUpdate)(nil),              // 11: cowstore.MarkUpdate
+	(*CacheMark)(nil),               // 12: cowstore.CacheMark
+	(*FileInfo)(nil),                // 13: cowstore.FileInfo
 }
 var file_internal_model_protocol_mount_cache_proto_depIdxs = []int32{
 	0,  // 0: cowstore.CacheRenewal.kind:type_name -> cowstore.CacheRenewal.Kind
 	6,  // 1: cowstore.ReadDirectoriesResponse.copies:type_name -> cowstore.DirectoryCopy
-	11, // 2: cowstore.DirectoryCopy.directory:type_name -> cowstore.FileInfo
+	13, // 2: cowstore.DirectoryCopy.directory:type_name -> cowstore.FileInfo
 	7,  // 3: cowstore.DirectoryCopy.names:type_name -> cowstore.NameRange
 	8,  // 4: cowstore.DirectoryCopy.entries:type_name -> cowstore.DirectoryEntry
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	10, // 5: cowstore.CacheUpdate.changes:type_name -> cowstore.EntryChange
+	8,  // 6: cowstore.EntryChange.entry:type_name -> cowstore.DirectoryEntry
+	12, // 7: cowstore.MarkUpdate.added_marks:type_name -> cowstore.CacheMark
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_mount_cache_proto_init() }
@@ -817,7 +984,7 @@ func file_internal_model_protocol_mount_cache_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_mount_cache_proto_rawDesc), len(file_internal_model_protocol_mount_cache_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

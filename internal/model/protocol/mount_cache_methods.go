@@ -39,6 +39,7 @@ const (
 	contentKeyKind = iota
 	locationKeyKind
 	userKeyKind
+	ownedKeyKind
 	keyKindBitCount = 2
 )
 
@@ -46,10 +47,16 @@ const (
 // subdirectories.
 func NewContentKey(directory uint64) uint64 { return directory<<keyKindBitCount | contentKeyKind }
 
-// DecodeContentKey is the inverse of NewContentKey. ok is false for a key of another kind.
+// DecodeContentKey is the inverse of NewContentKey and NewOwnedKey. ok is false for a key of another kind.
 func DecodeContentKey(key uint64) (directory uint64, ok bool) {
-	return key >> keyKindBitCount, key&(1<<keyKindBitCount-1) == contentKeyKind
+	return key >> keyKindBitCount, key&(1<<keyKindBitCount-1) == contentKeyKind || IsOwnedKey(key)
 }
+
+// NewOwnedKey is NewContentKey for the copy of one mount, the owner. Its own commits do not revoke it.
+func NewOwnedKey(directory uint64) uint64 { return directory<<keyKindBitCount | ownedKeyKind }
+
+// IsOwnedKey reports whether key is a result of NewOwnedKey.
+func IsOwnedKey(key uint64) bool { return key&(1<<keyKindBitCount-1) == ownedKeyKind }
 
 // NewLocationKey stands for the parent and the name of a directory, on which the paths and grants below it depend.
 func NewLocationKey(directory uint64) uint64 { return directory<<keyKindBitCount | locationKeyKind }
@@ -59,4 +66,12 @@ func NewUserKey(name string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
 	return hash.Sum64()<<keyKindBitCount | userKeyKind
+}
+
+// GetKeyOwner returns the owner for which the request subscribes to key, or 0.
+func (s *CacheSubscription) GetKeyOwner(key uint64) uint64 {
+	if IsOwnedKey(key) {
+		return s.Owner
+	}
+	return 0
 }

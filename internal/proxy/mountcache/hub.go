@@ -39,14 +39,19 @@ type Hub struct {
 
 	// mutex orders the subscriptions of mounts with the leader's invalidations.
 	mutex sync.Mutex
-	// subscriptions has, for each key that is subscribed at the leader, the subscriptionCount since which it has been.
-	subscriptions     map[uint64]uint64
+	// subscriptions has the keys that are subscribed at the leader.
+	subscriptions     map[uint64]subscription
 	subscriptionCount uint64
+}
+
+type subscription struct {
+	// startCount is the subscriptionCount since which the key has been subscribed. owner matters for an owned key.
+	startCount, owner uint64
 }
 
 // New returns a Hub that serves until Run returns.
 func New(scheduler sched.Scheduler, source Source) *Hub {
-	h := &Hub{scheduler: scheduler, source: source, subscriptions: map[uint64]uint64{}}
+	h := &Hub{scheduler: scheduler, source: source, subscriptions: map[uint64]subscription{}}
 	h.mounts = cachelease.NewGrantor(cachelease.GrantorOptions{
 		Scheduler: scheduler, ConfirmationTimeout: confirmationTimeout,
 		MaxSessionCount: maxMountCount, MaxSessionKeyCount: maxMountKeyCount, MaxKeyCount: maxKeyCount,
@@ -89,15 +94,15 @@ func (h *Hub) LoadDirectories(
 	if err != nil {
 		return nil, err
 	}
-	if err := h.subscribeProxy(ctx, response.Copies); err != nil {
+	if err := h.subscribeProxy(ctx, request.Owner, response.Copies); err != nil {
 		return nil, err
 	}
-	if h.hasLaterSubscription(response.Copies, startCount) {
+	if h.hasLaterSubscription(request.Owner, response.Copies, startCount) {
 		if response, startCount, err = h.readDirectories(ctx, request); err != nil {
 			return nil, err
 		}
 	}
-	return response, h.subscribeMount(request.Session, response.Copies, startCount)
+	return response, h.subscribeMount(request, response.Copies, startCount)
 }
 
 func (h *Hub) readDirectories(
@@ -112,28 +117,28 @@ func (h *Hub) readDirectories(
 
 // isSubscribed reports whether all keys of a cacheable copy have been subscribed since startCount. It requires the
 // mutex.
-func (h *Hub) isSubscribed(read *protocol.DirectoryCopy, startCount uint64) bool {
+func (h *Hub) isSubscribed(owner uint64, read *protocol.DirectoryCopy, startCount uint64) bool {
 	return !read.IsUncacheable && !slices.ContainsFunc(read.Keys, func(key uint64) bool {
-		count, exists := h.subscriptions[key]
-		return !exists || count > startCount
+		current, exists := h.subscriptions[key]
+		return !exists || current.startCount > startCount || protocol.IsOwnedKey(key) && current.owner != owner
 	})
 }
 
-func (h *Hub) hasLaterSubscription(copies []*protocol.DirectoryCopy, startCount uint64) bool {
+func (h *Hub) hasLaterSubscription(owner uint64, copies []*protocol.DirectoryCopy, startCount uint64) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.ContainsFunc(copies, func(read *protocol.DirectoryCopy) bool {
-		return !h.isSubscribed(read, startCount) && h.isSubscribed(read, h.subscriptionCount)
+		return !h.isSubscribed(owner, read, startCount) && h.isSubscribed(owner, read, h.subscriptionCount)
 	})
 }
 
 // subscribeProxy sends all keys of each copy that lacks one. So the leader, which removes the marks that have not been
 // requested for longest, keeps those of ancestors and users.
-func (h *Hub) subscribeProxy(ctx context.Context, copies []*protocol.DirectoryCopy) error {
+func (h *Hub) subscribeProxy(ctx context.Context, owner uint64, copies []*protocol.DirectoryCopy) error {
 	var keys []uint64
 	h.mutex.Lock()
 	for _, read := range copies {
-		if !read.IsUncacheable && !h.isSubscribed(read, h.subscriptionCount) {
+		if !read.IsUncacheable && !h.isSubscribed(owner, read, h.subscriptionCount) {
 			keys = append(keys, read.Keys...)
 		}
 	}
@@ -145,7 +150,7 @@ func (h *Hub) subscribeProxy(ctx context.Context, copies []*protocol.DirectoryCo
 	var subscribed *protocol.CacheSubscription
 	return h.leader.Fetch(func(session uint64) (err error) {
 		subscribed, err = h.source.SubscribeCache(ctx,
-			&protocol.CacheSubscription{Session: session, Keys: slices.Compact(keys)})
+			&protocol.CacheSubscription{Session: session, Keys: slices.Compact(keys), Owner: owner})
 		return err
 	}, func(isValid func(uint64) bool) {
 		h.mutex.Lock()
@@ -153,20 +158,22 @@ func (h *Hub) subscribeProxy(ctx context.Context, copies []*protocol.DirectoryCo
 		h.subscriptionCount++
 		for _, key := range subscribed.Keys {
 			if _, exists := h.subscriptions[key]; !exists && isValid(key) {
-				h.subscriptions[key] = h.subscriptionCount
+				h.subscriptions[key] = subscription{startCount: h.subscriptionCount, owner: owner}
 			}
 		}
 	})
 }
 
 // subscribeMount sets IsUncacheable in the copies to which it does not subscribe the session.
-func (h *Hub) subscribeMount(session uint64, copies []*protocol.DirectoryCopy, startCount uint64) (err error) {
+func (h *Hub) subscribeMount(
+	request *protocol.ReadDirectoriesRequest, copies []*protocol.DirectoryCopy, startCount uint64,
+) (err error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, read := range copies {
-		isSubscribed := h.isSubscribed(read, startCount)
+		isSubscribed := h.isSubscribed(request.Owner, read, startCount)
 		if isSubscribed {
-			if isSubscribed, err = h.mounts.Subscribe(session, read.Keys); err != nil {
+			if isSubscribed, err = h.mounts.Subscribe(request.Session, read.Keys); err != nil {
 				return err
 			}
 		}
