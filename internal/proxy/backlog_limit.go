@@ -32,6 +32,8 @@ type backlogLimiter struct {
 	scheduler sched.Scheduler
 	// queues has nil for a lane without a spare latency.
 	queues [protocol.LaneCount]*flow.Queue
+	// congested is notified after each period without spare capacity.
+	congested sched.Signal
 
 	mutex     sync.Mutex
 	periodEnd time.Duration
@@ -47,7 +49,7 @@ type backlogAdmission struct {
 }
 
 func newBacklogLimiter(scheduler sched.Scheduler) *backlogLimiter {
-	limiter := &backlogLimiter{scheduler: scheduler, periodEnd: scheduler.Now()}
+	limiter := &backlogLimiter{scheduler: scheduler, congested: sched.NewSignal(), periodEnd: scheduler.Now()}
 	for index, latency := range spareLatencies {
 		if latency > 0 {
 			limiter.queues[index] = newLaneQueue(scheduler, protocol.Lane(index), initialBacklogWindow)
@@ -81,10 +83,13 @@ func (b *backlogLimiter) releaseExpired() {
 	}
 }
 
-// recordLatency takes the time for which a request has held its credits.
-func (b *backlogLimiter) recordLatency(laneIndex protocol.Lane, latency time.Duration) {
+// recordLatency takes the time for which a request has held its credits, and whether others wait for them.
+func (b *backlogLimiter) recordLatency(laneIndex protocol.Lane, latency time.Duration, hasWaiters bool) {
 	// One request that has waited for a turn or a lock must not outweigh the others.
 	excess := min(latency, 2*spareLatencies[laneIndex]) - spareLatencies[laneIndex]
+	if hasWaiters {
+		excess = spareLatencies[laneIndex]
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.excessLatencies[laneIndex] += excess
@@ -96,6 +101,9 @@ func (b *backlogLimiter) recordLatency(laneIndex protocol.Lane, latency time.Dur
 }
 
 func (b *backlogLimiter) adjustWindows(isCongested bool) {
+	if isCongested {
+		b.congested.Notify()
+	}
 	for _, queue := range b.queues {
 		if queue == nil {
 			continue

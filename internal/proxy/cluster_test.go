@@ -46,6 +46,8 @@ type cluster struct {
 	isCut func(source, destination string) bool
 	// failsLookups reports whether the proxy at address answers each lookup with errcode.Internal. It may be nil.
 	failsLookups func(address string) bool
+	// Each packet of proxy-1 occupies its link for packetTime.
+	packetTime, linkBusyUntil time.Duration
 	// callCounts is keyed by "destination method".
 	callCounts map[string]int
 }
@@ -63,6 +65,7 @@ type node struct {
 func runCluster(t *testing.T, proxyCount int, test func(*testing.T, *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &cluster{t: t, leader: replicaAddresses[0], nodes: map[string]*node{}, callCounts: map[string]int{}}
+		c.linkBusyUntil = sched.System.Now()
 		c.serveCommit = func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error) { return nil, nil }
 		c.serveLookup = func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil }
 		c.passReadBarrier = func(string) error { return nil }
@@ -253,7 +256,14 @@ type caller struct {
 
 // transmitPacket reports whether a packet has arrived.
 func (c *caller) transmitPacket(source, destination string) (hasArrived bool) {
-	time.Sleep(networkDelay)
+	var queueingDelay time.Duration
+	c.update(func() {
+		if now := sched.System.Now(); c.packetTime > 0 && (source == "proxy-1" || destination == "proxy-1") {
+			c.linkBusyUntil = max(c.linkBusyUntil, now) + c.packetTime
+			queueingDelay = c.linkBusyUntil - now
+		}
+	})
+	time.Sleep(networkDelay + queueingDelay)
 	c.update(func() { hasArrived = c.isCut == nil || !c.isCut(source, destination) })
 	return hasArrived
 }

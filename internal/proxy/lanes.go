@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,8 +44,20 @@ type lane struct {
 	// lastAnswer is a time of the scheduler.
 	lastAnswer   atomic.Int64
 	waitingCount atomic.Int64
-	// source has the window that is the capacity. It is the stream of the last request, and streamSet.mutex guards it.
+	// source has the replicaWindow. It is the stream of the last request, and streamSet.mutex guards it.
 	source *stream
+
+	mutex sync.Mutex
+	// The capacity is the lower of the replica's window and the congestionController's.
+	replicaWindow, hostWindow int64
+}
+
+// setWindow changes one of the lane's two windows.
+func (l *lane) setWindow(window *int64, size int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	*window = size
+	l.SetCapacity(min(l.replicaWindow, l.hostWindow))
 }
 
 func newLanes(scheduler sched.Scheduler) (lanes [protocol.LaneCount]*lane) {
@@ -52,6 +65,7 @@ func newLanes(scheduler sched.Scheduler) (lanes [protocol.LaneCount]*lane) {
 	for index := range protocol.LaneCount {
 		lanes[index] = &lane{
 			Queue: newLaneQueue(scheduler, index, protocol.InitialWindow), scheduler: scheduler, index: index, backlog: backlog,
+			replicaWindow: protocol.InitialWindow, hostWindow: noHostWindow,
 		}
 		lanes[index].lastAnswer.Store(int64(scheduler.Now()))
 	}
@@ -121,7 +135,7 @@ func (l *lane) runAdmitted(ctx context.Context, request flow.Request, try func(c
 	if err = try(rpc.WithPriority(ctx, max(rpc.GetPriority(ctx), flow.PriorityNormal))); !rpc.IsUnanswered(err) {
 		now := l.scheduler.Now()
 		l.lastAnswer.Store(int64(now))
-		l.backlog.recordLatency(l.index, now-start)
+		l.backlog.recordLatency(l.index, now-start, l.waitingCount.Load() > 0)
 	}
 	return err
 }

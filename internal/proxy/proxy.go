@@ -83,9 +83,14 @@ func (p *Proxy) RegisterHandlers(mux *rpc.Mux) {
 
 // Run runs the proxy's background tasks until ctx ends.
 func (p *Proxy) Run(ctx context.Context) {
-	tasks := []func(context.Context){p.streams.run, p.watches.Run, p.health.run, func(ctx context.Context) {
-		p.Catalog.FollowMembership(ctx, membershipPollInterval)
-	}}
+	congestion := &congestionController{
+		scheduler: p.options.Scheduler, caller: p.options.Caller, listAddresses: p.Catalog.ListAddresses,
+		reads: p.streams.lanes[protocol.ReadLane],
+	}
+	tasks := []func(context.Context){
+		p.streams.run, congestion.run, p.watches.Run, p.health.run,
+		func(ctx context.Context) { p.Catalog.FollowMembership(ctx, membershipPollInterval) },
+	}
 	for _, service := range p.services {
 		tasks = append(tasks, service.Run)
 	}

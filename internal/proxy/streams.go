@@ -95,9 +95,9 @@ func (s *stream) applyWindows() {
 		switch {
 		case limited.source != s:
 		case s.windows == nil:
-			limited.SetCapacity(protocol.InitialWindow)
+			limited.setWindow(&limited.replicaWindow, protocol.InitialWindow)
 		default:
-			limited.SetCapacity(max(s.windows[index], 1))
+			limited.setWindow(&limited.replicaWindow, max(s.windows[index], 1))
 		}
 	}
 }

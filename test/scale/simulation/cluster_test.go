@@ -1,12 +1,14 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -80,7 +82,7 @@ func startCluster(t *testing.T, size clusterSize, newDisk func() *storetest.Disk
 	ctx, cancel := context.WithCancel(context.Background())
 	c := &cluster{
 		clusterSize: size, newDisk: newDisk, t: t, ctx: ctx,
-		network: &network{packetsPerTick: *packetRate / int(time.Second/tickInterval)},
+		network: &network{},
 		racks:   map[string][]*host{},
 	}
 	t.Cleanup(func() {
@@ -129,7 +131,11 @@ func callCatalog[Request, Response any](c *cluster, method rpc.Method[Request, R
 }
 
 func (c *cluster) addHost(name string) *host {
-	added := &host{name: name}
+	rate := *packetRate
+	if strings.HasPrefix(name, "proxy-") {
+		rate = cmp.Or(*proxyPacketRate, rate)
+	}
+	added := &host{name: name, packetsPerTick: rate / int(time.Second/tickInterval)}
 	added.lifetime, added.stopProcess = context.WithCancel(c.ctx)
 	added.sockets, added.resetSockets = context.WithCancel(c.ctx)
 	if previous, isKnown := c.network.hosts.Swap(name, added); isKnown {

@@ -24,7 +24,6 @@ const (
 
 // network moves packets between hosts. Only the goroutine of runTicks uses its queues, and those of hosts and streams.
 type network struct {
-	packetsPerTick int
 	// hosts maps an address to its *host.
 	hosts sync.Map
 
@@ -42,7 +41,8 @@ type network struct {
 
 // host passes every packet that it sends or receives through one FIFO queue.
 type host struct {
-	name string
+	name           string
+	packetsPerTick int
 	// lifetime ends when the host's process is killed, and sockets when its peers are told so.
 	lifetime, sockets         context.Context
 	stopProcess, resetSockets context.CancelFunc
@@ -213,7 +213,7 @@ func (n *network) enqueuePacket(target *host, added *packet) {
 
 // serveQueue reports whether packets are still queued.
 func (n *network) serveQueue(served *host, wire *[]*packet) bool {
-	count := min(len(served.queue), n.packetsPerTick)
+	count := min(len(served.queue), served.packetsPerTick)
 	for _, next := range served.queue[:count] {
 		if !next.isSent {
 			next.isSent, *wire = true, append(*wire, next)

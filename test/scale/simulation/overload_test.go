@@ -26,9 +26,10 @@ var (
 	sizePercent  = flag.Int("size-percent", 0, "share of the target's size and rates, or 0 for each test's own")
 	hasBlocks    = flag.Bool("blocks", false, "write and read blocks in the test of the overload too")
 	catalogCount = flag.Int("catalogs", 5, "number of catalog replicas")
-	proxyCount   = flag.Int("proxies", 32, "number of proxies at full size")
+	proxyCount   = flag.Int("proxies", 0, "number of proxies, or 0 for a third of size-percent and one in each rack")
 	// The hosts of journal/full-size-baseline.md passed 130,000 segments a second, of which a quarter carried no data.
 	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
+	proxyPacketRate = flag.Int("proxy-packet-rate", 0, "packet-rate of proxies, to which real blocks leave fewer")
 	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of four times the load, or 0")
 	recoverySeconds = flag.Int64("recovery-seconds", 2, "time after a fault or an overload until the limits must hold")
 	faultName       = flag.String("fault", "kill-leader", "one of "+fmt.Sprint(slices.Sorted(maps.Keys(faults))))
@@ -56,7 +57,8 @@ func runWorkload(
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
 	synctest.Test(t, func(t *testing.T) {
 		test(t, startWorkload(startCluster(t, clusterSize{
-			clientCount: 100 * percent, serverCount: 12 * percent, proxyCount: max(*proxyCount*percent/100, rackCount),
+			clientCount: 100 * percent, serverCount: 12 * percent,
+			proxyCount: cmp.Or(*proxyCount, max(percent/3, rackCount)),
 			rateFactor: float64(percent) / 100, hasBlocks: hasBlocks,
 		}, newDisk)))
 	})

@@ -1,0 +1,128 @@
+package proxy
+
+import (
+	"context"
+	"math"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// journal/proxy-congestion.md has the measurements behind these values.
+const (
+	// targetQueueingDelay is the excess of a round trip from which the proxy's host counts as saturated. A read makes
+	// four to six such round trips.
+	targetQueueingDelay = 10 * time.Millisecond
+	// The delay is sampled every busySampleInterval while reads are slow or limited, and every idleSampleInterval while
+	// there are any.
+	busySampleInterval, idleSampleInterval = 40 * time.Millisecond, 2 * time.Second
+	sampleTimeout                          = time.Second
+	// sampledReplicaCount replicas are pinged at once, and the first answer counts, so that one slow replica does not.
+	sampledReplicaCount = 2
+	// The first limit follows standingSampleCount delayed samples in a row, so that a short stall causes none.
+	standingSampleCount = 4
+	minHostWindow       = 8
+	noHostWindow        = math.MaxInt32
+	// A delay that outlasts maxMinimumWindowTime at minHostWindow has another cause, and becomes the base.
+	maxMinimumWindowTime = 2 * time.Second
+)
+
+// congestionController limits the reads, with which operations begin, while the proxy's own host is saturated.
+//
+// Its packets then wait in the kernel and its goroutines for a processor, where no queue of the proxy sees them, and
+// every step of every operation is late. A ping's round trip has those delays, and none that arises in the catalog.
+type congestionController struct {
+	scheduler     sched.Scheduler
+	caller        rpc.Caller
+	listAddresses func() []string
+	reads         *lane
+
+	// Only the goroutine of run uses the remaining fields.
+	window float64
+	// delayedCount counts the last samples in a row that were above the target.
+	delayedCount int
+	// baseRoundTrips has the shortest round trip to each address.
+	baseRoundTrips map[string]time.Duration
+	// minimumWindowStart is the last time at which window exceeded minHostWindow.
+	minimumWindowStart time.Duration
+}
+
+// roundTripSample is the first answer to concurrent pings.
+type roundTripSample struct {
+	address   string
+	roundTrip time.Duration
+}
+
+func (c *congestionController) run(ctx context.Context) {
+	c.window, c.baseRoundTrips = noHostWindow, map[string]time.Duration{}
+	for lastAnswer := c.reads.lastAnswer.Load(); ctx.Err() == nil; {
+		if c.window == noHostWindow && c.delayedCount == 0 {
+			c.scheduler.Wait(ctx, c.reads.backlog.congested, idleSampleInterval)
+			if ctx.Err() != nil || lastAnswer == c.reads.lastAnswer.Load() {
+				continue
+			}
+			lastAnswer = c.reads.lastAnswer.Load()
+		}
+		start := c.scheduler.Now()
+		if sample, hasAnswer := c.sampleRoundTrip(ctx); hasAnswer {
+			c.adjustWindow(sample)
+		} else {
+			// No replica answers, which is no evidence about this host.
+			c.window, c.delayedCount = noHostWindow, 0
+			c.reads.setWindow(&c.reads.hostWindow, noHostWindow)
+		}
+		c.scheduler.Wait(ctx, nil, max(0, start+busySampleInterval-c.scheduler.Now()))
+	}
+}
+
+func (c *congestionController) sampleRoundTrip(ctx context.Context) (sample roundTripSample, hasAnswer bool) {
+	addresses, start := c.listAddresses(), c.scheduler.Now()
+	samples, answered := make(chan roundTripSample, sampledReplicaCount), sched.NewSignal()
+	firstIndex := int(c.scheduler.Uint64() % uint64(len(addresses)))
+	for offset := range min(sampledReplicaCount, len(addresses)) {
+		address := addresses[(firstIndex+offset)%len(addresses)]
+		c.scheduler.Go(func() {
+			ctx, cancel := c.scheduler.WithTimeout(rpc.WithoutProxies(ctx), sampleTimeout)
+			defer cancel()
+			if _, err := protocol.Ping.Call(ctx, c.caller, address, &protocol.Empty{}); err == nil {
+				samples <- roundTripSample{address, c.scheduler.Now() - start}
+				answered.Notify()
+			}
+		})
+	}
+	if !c.scheduler.Wait(ctx, answered, sampleTimeout) {
+		return roundTripSample{}, false
+	}
+	return <-samples, true
+}
+
+func (c *congestionController) adjustWindow(sample roundTripSample) {
+	now := c.scheduler.Now()
+	if c.window > minHostWindow {
+		c.minimumWindowStart = now
+	} else if now-c.minimumWindowStart > maxMinimumWindowTime {
+		clear(c.baseRoundTrips)
+	}
+	base, isKnown := c.baseRoundTrips[sample.address]
+	if !isKnown || sample.roundTrip < base {
+		base, c.baseRoundTrips[sample.address] = sample.roundTrip, sample.roundTrip
+	}
+	// The error is 1 without a delay, 0 at the target, and approaches -1 far above it.
+	delay := sample.roundTrip - base
+	relativeError := float64(targetQueueingDelay-delay) / float64(max(delay, targetQueueingDelay))
+	if c.delayedCount++; relativeError >= 0 {
+		c.delayedCount = 0
+	}
+	switch statistics := c.reads.GetStatistics(); {
+	case c.window == noHostWindow && c.delayedCount < standingSampleCount:
+	case relativeError < 0:
+		c.window = max(min(c.window, float64(statistics.RunningCost))*(1+relativeError/2), minHostWindow)
+	case c.window > 4*float64(max(statistics.RunningCost, protocol.InitialWindow)):
+		c.window = noHostWindow
+	default:
+		c.window *= 1 + relativeError/4
+	}
+	c.reads.setWindow(&c.reads.hostWindow, int64(c.window))
+}
