@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
@@ -32,10 +33,11 @@ import (
 
 // Names inside a replica's data directory.
 const (
-	stateDirectoryName  = "state"
-	logDirectoryName    = "raft"
-	backupDirectoryName = "backups"
-	auditQueueFileName  = "AUDIT"
+	stateDirectoryName        = "state"
+	logDirectoryName          = "raft"
+	backupDirectoryName       = "backups"
+	auditArchiveDirectoryName = "audit-archive"
+	auditQueueFileName        = "AUDIT"
 )
 
 // surveyTimeout keeps block servers that no longer exist from delaying trust-disk.
@@ -162,6 +164,11 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	close(serverCreated)
 	auditForwarder := server.Audit.NewForwarder(
 		filepath.Join(node.DataDirectory, auditQueueFileName), catalog, caller, replica.ListOtherVoters)
+	auditArchiver := server.Audit.NewArchiver(audit.ArchiverOptions{
+		Directory: filepath.Join(node.DataDirectory, auditArchiveDirectoryName),
+		Caller:    caller, ListOtherVoters: replica.ListOtherVoters,
+		GetRetention: func(reader state.Reader) time.Duration { return namespace.GetSettings(reader).Retention },
+	})
 	var mux rpc.Mux
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
@@ -181,6 +188,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		newServingTask(node.Node, handler), newLabelTask(node.Node, node.Rack, catalog, server.Database.GetLocalLevel),
 		watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run), newInfallibleTask(keepalives.Run),
+		newInfallibleTask(auditArchiver.Run),
 		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
 }
 

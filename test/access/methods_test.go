@@ -41,7 +41,8 @@ var methodsByCallers = map[string]string{
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy WriteBackup GetLocalBackup
-		ForwardAuditRecord FlushAuditQueue OpenStore CloseStore GetKeepalive`,
+		ForwardAuditRecord FlushAuditQueue ReadAuditArchive
+		OpenStore CloseStore GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock

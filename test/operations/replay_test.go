@@ -244,9 +244,9 @@ func insertAbandonment(t *testing.T, entries []recordedEntry) []recordedEntry {
 	return appendCommand(t, entries, abandonCycleID, begin.Id)
 }
 
-// appendAuditTrim adds the command that a leader proposes only after 2^25 audit records.
+// appendAuditTrim adds the command that a leader proposes only after thousands of audit records.
 func appendAuditTrim(t *testing.T, entries []recordedEntry) []recordedEntry {
-	trimmed := &protocol.AuditSequenceList{}
+	trimmed := &protocol.AuditSequenceList{ArchivedEnd: 50}
 	for sequence := uint64(1); sequence < 100; sequence += 2 {
 		trimmed.Sequences = append(trimmed.Sequences, sequence)
 	}

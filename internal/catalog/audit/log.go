@@ -1,10 +1,11 @@
-// Package audit records who changed what. The log is part of the catalog's replicated state: a record is
-// written by the log entry that it describes, so it needs no I/O of its own and survives a change of leader.
-// Administrative calls go to a table that is never trimmed.
+// Package audit records who changed what. A record is written to the catalog's replicated state by the log entry that
+// it describes, so it needs no I/O of its own and survives a change of leader. Administrative calls go to a table that
+// is never trimmed. From feature level 3 on, the others move to an archive in each replica's files.
 package audit
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sort"
 
@@ -15,7 +16,7 @@ import (
 )
 
 const (
-	// capacity is the number of records kept: three hours at 3,000 commits a second. It is part of the stored format.
+	// capacity bounds the rows of records that are not archived. It is part of the stored format.
 	capacity = 1 << 25
 	// pageRecordCount keeps a page of records with the longest paths below the message size limit.
 	pageRecordCount = 1024
@@ -26,6 +27,8 @@ var (
 	userRecords           = state.NewTable[protocol.AuditRecord](154) // sequence; feature level 2
 	lastSequence          = state.NewCounter(156)
 	administrativeRecords = state.NewTable[protocol.AuditRecord](157) // sequence
+	// archivedEnd is a sequence below which the state need not have the users' records.
+	archivedEnd = state.NewCounter(249)
 
 	appendCommand = state.NewCommand[protocol.AuditRecord, protocol.Empty](155, "AppendAuditRecord")
 	trimCommand   = state.NewCommand[protocol.AuditSequenceList, protocol.Empty](154, "TrimAuditLog")
@@ -47,10 +50,29 @@ func RegisterCommands(machine *state.Machine) {
 
 // AppendRecord gives record the next sequence number and stores it.
 func AppendRecord(tx *state.Tx, record *protocol.AuditRecord) {
-	record.Sequence = lastSequence.Increment(tx)
+	record.Sequence = AllocateSequence(tx)
 	if state.GetLevel(tx) < feature.Level2 {
 		records.Put(tx, newRecordKey(record.Sequence), record)
 	} else {
+		userRecords.Put(tx, state.NewKey(record.Sequence), record)
+	}
+}
+
+// ScanFunc yields, in order, the records in [first, end) that the state has outside this package's tables.
+type ScanFunc func(reader state.Reader, first, end uint64) iter.Seq[*protocol.AuditRecord]
+
+// AllocateSequence returns the sequence of a record that ScanFunc will yield.
+func AllocateSequence(tx *state.Tx) uint64 { return lastSequence.Increment(tx) }
+
+// GetLastSequence returns the sequence of the newest record.
+func GetLastSequence(reader state.Reader) uint64 { return lastSequence.Get(reader) }
+
+// IsArchived reports whether the state may drop the users' records up to sequence.
+func IsArchived(reader state.Reader, sequence uint64) bool { return sequence < archivedEnd.Get(reader) }
+
+// KeepRecord takes over a record that ScanFunc will no longer yield.
+func KeepRecord(tx *state.Tx, record *protocol.AuditRecord) {
+	if !IsArchived(tx, record.Sequence) {
 		userRecords.Put(tx, state.NewKey(record.Sequence), record)
 	}
 }
@@ -63,11 +85,15 @@ func SkipToEra(tx *state.Tx, era uint64) {
 
 func newRecordKey(sequence uint64) state.Key { return state.NewKey(sequence % capacity) }
 
-func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *protocol.AuditPage {
+// readPage returns a page of the records in the state. If that may lack archived ones, firstArchived is the sequence
+// from which it does, and otherwise 0.
+func (s *Service) readPage(
+	reader state.Reader, request *protocol.ListAuditRecordsRequest,
+) (_ *protocol.AuditPage, firstArchived uint64) {
 	newest := lastSequence.Get(reader)
 	first, ringEnd := min(newest, request.GetAfterSequence())+1, findRingEnd(reader)
 	if request.AfterSequence == nil {
-		first = findFirstOfNewest(reader, request.NewestCount, ringEnd)
+		first = s.findFirstOfNewest(reader, request.NewestCount, ringEnd)
 	}
 	firstInRing := ringEnd - min(capacity, ringEnd-1)
 	page := scanPage(reader, administrativeRecords, first, firstInRing)
@@ -75,21 +101,51 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 		page = append(page, records.Get(reader, newRecordKey(sequence)))
 	}
 	first = max(first, ringEnd)
-	page = slices.Concat(page,
-		scanPage(reader, administrativeRecords, first, newest+1), scanPage(reader, userRecords, first, newest+1))
+	page = mergePages(page,
+		scanPage(reader, administrativeRecords, first, newest+1), s.scanUserPage(reader, first, newest+1))
+	if IsArchived(reader, first) {
+		firstArchived = first
+	}
+	return &protocol.AuditPage{NewestSequence: newest, Records: page}, firstArchived
+}
+
+// scanUserPage returns up to a page of the users' records in the state with sequences in [first, end).
+func (s *Service) scanUserPage(reader state.Reader, first, end uint64) []*protocol.AuditRecord {
+	rows := scanPage(reader, userRecords, first, end)
+	if len(rows) == pageRecordCount {
+		end = rows[len(rows)-1].Sequence
+	}
+	var others []*protocol.AuditRecord
+	for record := range s.scanOtherRecords(reader, first, end) {
+		if others = append(others, record); len(others) == pageRecordCount {
+			break
+		}
+	}
+	return mergePages(rows, others)
+}
+
+// mergePages returns a page of the oldest distinct records.
+func mergePages(pages ...[]*protocol.AuditRecord) []*protocol.AuditRecord {
+	page := slices.Concat(pages...)
 	slices.SortFunc(page, func(a, b *protocol.AuditRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
-	return &protocol.AuditPage{NewestSequence: newest, Records: page[:min(len(page), pageRecordCount)]}
+	page = slices.CompactFunc(page, func(a, b *protocol.AuditRecord) bool { return a.Sequence == b.Sequence })
+	return page[:min(len(page), pageRecordCount)]
+}
+
+// trimPage removes the records from the sequence end on.
+func trimPage(page []*protocol.AuditRecord, end uint64) []*protocol.AuditRecord {
+	return slices.DeleteFunc(page, func(record *protocol.AuditRecord) bool { return record.Sequence >= end })
 }
 
 // findFirstOfNewest returns the first of the count newest sequences, without those that SkipToEra skipped.
-func findFirstOfNewest(reader state.Reader, count, ringEnd uint64) uint64 {
+func (s *Service) findFirstOfNewest(reader state.Reader, count, ringEnd uint64) uint64 {
 	last := lastSequence.Get(reader)
 	for last >= block.RevisionStride && count > last%block.RevisionStride {
 		count -= last % block.RevisionStride
 		eraStart := last - last%block.RevisionStride
 		last = uint64(sort.Search(int(eraStart), func(sequence int) bool {
 			next := uint64(sequence) + 1
-			return next >= ringEnd && scanPage(reader, userRecords, next, eraStart) == nil &&
+			return next >= ringEnd && len(s.scanUserPage(reader, next, eraStart)) == 0 &&
 				scanPage(reader, administrativeRecords, next, eraStart) == nil
 		}))
 	}

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"fmt"
+	"iter"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,6 +13,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
+
+func scanNoRecords(state.Reader, uint64, uint64) iter.Seq[*protocol.AuditRecord] {
+	return func(func(*protocol.AuditRecord) bool) {}
+}
 
 func TestFullLogReplacesItsOldestRecords(t *testing.T) {
 	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
@@ -25,7 +30,8 @@ func TestFullLogReplacesItsOldestRecords(t *testing.T) {
 		lastSequence.Set(tx, capacity)
 		AppendRecord(tx, record)
 		require.EqualValues(t, capacity+1, records.Get(tx, newRecordKey(1)).Sequence)
-		page = readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+		page, _ = NewService(nil, nil, scanNoRecords).readPage(tx,
+			&protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
 		return &protocol.Empty{}, nil
 	})
 	_, err = appendCommand.Propose(t.Context(), state.NewDatabase(machine, state.NewLocalLog(machine)),
@@ -54,7 +60,8 @@ func TestAdministrativeRecordsOutlastTheRingBuffer(t *testing.T) {
 		lastSequence.Set(tx, capacity)
 		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
 		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
-		page := readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+		page, _ := NewService(nil, nil, scanNoRecords).readPage(tx,
+			&protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
 		require.Len(t, page.Records, pageRecordCount)
 		require.Equal(t, protocol.SetGrant.Name, page.Records[0].Action)
 		require.EqualValues(t, 3, page.Records[1].Sequence)
@@ -66,7 +73,7 @@ func TestTrimDeletesOnlyTheRecordsOfTheBusiestUsers(t *testing.T) {
 	require.NoError(t, err)
 	defer machine.Close()
 	RegisterCommands(machine)
-	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)))
+	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)), scanNoRecords)
 	appendRecords := func(user, action string, count int) {
 		for range count {
 			_, err := appendCommand.Propose(t.Context(), service.database, &protocol.AuditRecord{User: user, Action: action})
@@ -108,7 +115,7 @@ func TestNewEraSkipsSequencesAndListsEarlierRecords(t *testing.T) {
 		}
 		SkipToEra(tx, 4)
 	})
-	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)))
+	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)), scanNoRecords)
 	expected := []uint64{1, 2, 1<<40 + 1, 1<<40 + 2, 3<<40 + 1}
 	for count := 1; count <= len(expected)+1; count++ {
 		page, err := service.listRecords(t.Context(), &protocol.ListAuditRecordsRequest{NewestCount: uint64(count)})

@@ -20,15 +20,17 @@ const maxDetailLength = 2048
 
 // Service reads the audit log and records administrative calls.
 type Service struct {
-	scheduler sched.Scheduler
-	database  *state.Database
-	// forwarder is nil until NewForwarder is called.
+	scheduler        sched.Scheduler
+	database         *state.Database
+	scanOtherRecords ScanFunc
+	// forwarder and archiver are nil until NewForwarder and NewArchiver are called.
 	forwarder *Forwarder
+	archiver  *Archiver
 }
 
 // NewService returns the service of one catalog replica.
-func NewService(scheduler sched.Scheduler, database *state.Database) *Service {
-	return &Service{scheduler: scheduler, database: database}
+func NewService(scheduler sched.Scheduler, database *state.Database, scanOtherRecords ScanFunc) *Service {
+	return &Service{scheduler: scheduler, database: database, scanOtherRecords: scanOtherRecords}
 }
 
 // RegisterHandlers adds the service's methods to mux, and audits the administrative methods that mux already has.
@@ -37,6 +39,9 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	if s.forwarder != nil {
 		rpc.Handle(mux, protocol.ForwardAuditRecord, s.appendRecord)
 		rpc.Handle(mux, protocol.FlushAuditQueue, s.forwarder.flushQueue)
+	}
+	if s.archiver != nil {
+		rpc.Handle(mux, protocol.ReadAuditArchive, s.archiver.serveArchive)
 	}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		if !isAudited(method) {
@@ -101,11 +106,30 @@ func (s *Service) appendRecord(ctx context.Context, record *protocol.AuditRecord
 func (s *Service) listRecords(
 	ctx context.Context, request *protocol.ListAuditRecordsRequest,
 ) (*protocol.AuditPage, error) {
-	read := func(reader state.Reader) (*protocol.AuditPage, error) { return readPage(reader, request), nil }
-	page, err := state.Query(ctx, s.database, read)
+	page, err := s.fetchPage(ctx, request)
 	if err != nil || len(page.Records) == pageRecordCount || s.forwarder == nil {
 		return page, err
 	}
 	s.forwarder.flushReplicas(ctx)
-	return state.Query(ctx, s.database, read)
+	return s.fetchPage(ctx, request)
+}
+
+func (s *Service) fetchPage(
+	ctx context.Context, request *protocol.ListAuditRecordsRequest,
+) (page *protocol.AuditPage, err error) {
+	var firstArchived uint64
+	err = s.database.Read(ctx, func(reader state.Reader) error {
+		page, firstArchived = s.readPage(reader, request)
+		return nil
+	})
+	if err != nil || firstArchived == 0 || s.archiver == nil {
+		return page, err
+	}
+	archived, err := s.archiver.fetchPage(ctx, firstArchived)
+	if len(archived) > 0 {
+		// The page ends with the archive's, because the state may lack the records that follow.
+		end := min(archived[len(archived)-1].Sequence, page.NewestSequence) + 1
+		page.Records = trimPage(mergePages(page.Records, archived), end)
+	}
+	return page, err
 }

@@ -13,16 +13,19 @@ import (
 )
 
 const (
-	trimPollInterval = 10 * time.Second
+	trimPollInterval = 2 * time.Second
 	// A trim scans the log, so it runs only after trimIntervalRecordCount new records.
 	trimIntervalRecordCount = capacity / 4
 )
 
-// RunLeader keeps the log near its capacity until ctx ends.
+// RunLeader deletes the archived records, and keeps the others near capacity, until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
 	nextTrimSequence := uint64(capacity)
 	for sched.Sleep(ctx, s.scheduler, trimPollInterval) == nil {
 		// A trim fails only if the log accepts no entry, which has its own alerts. The next poll repeats it.
+		if s.archiver != nil {
+			_ = s.archiver.releaseRecords(ctx)
+		}
 		_ = s.database.ReadLocal(func(reader state.Reader) error {
 			if newest := lastSequence.Get(reader); newest > nextTrimSequence && s.trimLog(ctx, reader, capacity) == nil {
 				nextTrimSequence = newest + trimIntervalRecordCount
@@ -52,7 +55,7 @@ func (s *Service) trimLog(ctx context.Context, reader state.Reader, keptCount in
 
 // scanRecords visits the records, oldest first, and deletes those for which visit returns true.
 func (s *Service) scanRecords(ctx context.Context, reader state.Reader, visit func(*protocol.AuditRecord) bool) error {
-	for first := uint64(1); ; {
+	for first := archivedEnd.Get(reader); ; {
 		page, deleted := scanPage(reader, userRecords, first, math.MaxUint64), &protocol.AuditSequenceList{}
 		// The wait ends a step of the leader's task, so a long scan does not count as stalled.
 		if err := sched.Sleep(ctx, s.scheduler, 0); err != nil || len(page) == 0 {
@@ -85,6 +88,9 @@ func computeShare(countByUser map[string]int, totalCount int) int {
 func applyTrim(tx *state.Tx, deleted *protocol.AuditSequenceList) (*protocol.Empty, error) {
 	for _, sequence := range deleted.Sequences {
 		userRecords.Delete(tx, state.NewKey(sequence))
+	}
+	if deleted.ArchivedEnd != 0 {
+		advanceArchivedEnd(tx, deleted.ArchivedEnd)
 	}
 	return &protocol.Empty{}, nil
 }

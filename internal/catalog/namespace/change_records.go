@@ -52,6 +52,7 @@ type recordBuilder struct {
 	catalogpb.ChangeRecord
 	itemCount int
 	changes   [maxRecordItemCount]protocol.Change
+	notes     [maxRecordItemCount]catalogpb.AuditNote
 	keys      []byte
 }
 
@@ -64,9 +65,11 @@ func (b *recordBuilder) copyKey(key state.Key) []byte {
 
 func (b *recordBuilder) release() {
 	clear(b.changes[:len(b.Changes)])
+	clear(b.notes[:len(b.AuditNotes)])
 	b.ChangeRecord = catalogpb.ChangeRecord{
 		EndedEntries: b.EndedEntries[:0], EndedLocations: b.EndedLocations[:0], DeletedEntries: b.DeletedEntries[:0],
 		SupersededVersions: b.SupersededVersions[:0], Changes: b.Changes[:0], EntryStarts: b.EntryStarts[:0],
+		AuditNotes: b.AuditNotes[:0],
 	}
 	b.itemCount, b.keys = 0, b.keys[:0]
 	recordBuilders.Put(b)
@@ -123,6 +126,7 @@ func (w *entryWriter) storeRecord() {
 	} else if record.Time-clockTime > int64(maxClockAdjustment) {
 		record.ClockTime = clockTime
 	}
+	record.LastAuditSequence = audit.GetLastSequence(w.tx)
 	changeRecords.Put(w.tx, newRecordKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
 	w.storedRecordCount++
 	w.historyBytes += record.MetadataBytes

@@ -16,8 +16,6 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 		func() *protocol.CommitResult {
 			result := executeCommit(tx, command.Caller, request, nil)
 			for index, file := range result.Files {
-				action, sourcePath := describeOperation(request.Operations[index])
-				auditChange(tx, command.Caller, action, sourcePath, file)
 				recordRename(tx, request.Operations[index], file)
 			}
 			return result
@@ -49,7 +47,9 @@ func executeCommit(
 			if err != nil {
 				return err
 			}
-			files = append(files, file)
+			if files = append(files, file); len(foldedPatches) == 0 {
+				editor.auditOperation(operation, file)
+			}
 		}
 		return editor.finishCommand()
 	})

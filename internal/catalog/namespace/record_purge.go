@@ -48,6 +48,7 @@ func (b *taskBatch) purgeChangeRecords() (isFinished bool) {
 
 func (b *taskBatch) purgeChangeRecord(key state.Key, record *catalogpb.ChangeRecordTasks) {
 	tx, revision := b.tx, key.Uint64(0)
+	keepAuditNotes(tx, key, record)
 	changeRecords.Delete(tx, key)
 	for index, entryKey := range record.EndedEntries {
 		pastKey := newPastEntryKey(entryKey, revision)

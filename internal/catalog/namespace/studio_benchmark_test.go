@@ -12,8 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -35,6 +37,7 @@ var epochPublishCount = flag.Int("epoch-publishes", 10_000, "publishes in each e
 var endCycleCommand = state.NewCommand[protocol.Empty, protocol.Empty](250, "EndCycle")
 
 func registerEndCycle(alice *client) {
+	audit.RegisterCommands(alice.machine)
 	endCycleCommand.Register(alice.machine, func(tx *state.Tx, empty *protocol.Empty) (*protocol.Empty, error) {
 		cycle := FreezeDirty(tx)
 		TrimDirty(tx, cycle)
@@ -42,6 +45,9 @@ func registerEndCycle(alice *client) {
 		return empty, nil
 	})
 }
+
+// trimAuditCommand is that of package audit.
+var trimAuditCommand = state.NewCommand[protocol.AuditSequenceList, protocol.Empty](154, "TrimAuditLog")
 
 // studioLog generates the log of the studio workload. It predicts the version numbers, and so reads no state.
 type studioLog struct {
@@ -53,6 +59,7 @@ type studioLog struct {
 	// outputs are the published names, oldest first.
 	files, outputs []*protocol.FileInfo
 	lastID, epoch  uint64
+	operationCount uint64
 	publishCount   int
 	commands       [][]byte
 }
@@ -92,6 +99,7 @@ func (l *studioLog) addCommit(sender *client, operations ...*protocol.Operation)
 	l.received[sender] = append(l.received[sender], request.Attempt.Transaction)
 	for _, operation := range operations {
 		l.lastID++
+		l.operationCount++
 		files = append(files,
 			&protocol.FileInfo{Path: operation.Path, Version: l.lastID, Root: operation.GetWrite().GetRoot()})
 	}
@@ -140,7 +148,9 @@ func (l *studioLog) generateCommands(publishCount int) (commands [][]byte) {
 		if l.publishCount%*epochPublishCount == 0 {
 			l.addCommand(advanceEpochCommand.Encode(&catalogpb.AdvanceEpoch{FromEpoch: l.epoch, MinimumObservedEpoch: l.epoch}))
 			l.addCommand(endCycleCommand.Encode(&protocol.Empty{}))
-			l.epoch++
+			if l.epoch++; feature.Level(*benchmarkLevel) >= feature.Level3 {
+				l.addCommand(trimAuditCommand.Encode(&protocol.AuditSequenceList{ArchivedEnd: l.operationCount}))
+			}
 		}
 	}
 	commands, l.commands = l.commands, nil

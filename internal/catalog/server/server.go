@@ -151,7 +151,7 @@ func New(options Options) *Server {
 	server.Credits, server.Watches = credits.NewService(options.Scheduler), server.newWatchHub()
 	server.Access = access.NewService(database, options.Authority)
 	server.Locks = locks.NewService(scheduler, database, logger)
-	server.Audit = audit.NewService(scheduler, database)
+	server.Audit = audit.NewService(scheduler, database, namespace.ScanAuditNotes)
 	if options.GetReleasedSweepState == nil {
 		options.GetReleasedSweepState = gc.GetReleasedSweepState
 	}

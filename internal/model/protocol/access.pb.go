@@ -999,8 +999,10 @@ func (x *AuditPage) GetNewestSequence() uint64 {
 }
 
 type AuditSequenceList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequences     []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Sequences []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	// At feature level 3: a majority of the replicas has archived the records below this sequence.
+	ArchivedEnd   uint64 `protobuf:"varint,2,opt,name=archived_end,json=archivedEnd,proto3" json:"archived_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1040,6 +1042,13 @@ func (x *AuditSequenceList) GetSequences() []uint64 {
 		return x.Sequences
 	}
 	return nil
+}
+
+func (x *AuditSequenceList) GetArchivedEnd() uint64 {
+	if x != nil {
+		return x.ArchivedEnd
+	}
+	return 0
 }
 
 var File_internal_model_protocol_access_proto protoreflect.FileDescriptor
@@ -1120,9 +1129,10 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x0f_after_sequence\"e\n" +
 	"\tAuditPage\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.cowstore.AuditRecordR\arecords\x12'\n" +
-	"\x0fnewest_sequence\x18\x02 \x01(\x04R\x0enewestSequence\"1\n" +
+	"\x0fnewest_sequence\x18\x02 \x01(\x04R\x0enewestSequence\"T\n" +
 	"\x11AuditSequenceList\x12\x1c\n" +
-	"\tsequences\x18\x01 \x03(\x04R\tsequencesB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\tsequences\x18\x01 \x03(\x04R\tsequences\x12!\n" +
+	"\farchived_end\x18\x02 \x01(\x04R\varchivedEndB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_access_proto_rawDescOnce sync.Once

@@ -32,6 +32,9 @@ var (
 	ForwardAuditRecord = rpc.NewMethod[AuditRecord, Empty](156, "ForwardAuditRecord", rpc.RoleServer, rpc.KindCatalog)
 	// FlushAuditQueue asks any replica to forward such records now.
 	FlushAuditQueue = rpc.NewMethod[Empty, Empty](157, "FlushAuditQueue", rpc.RoleServer, rpc.KindCatalog)
+	// ReadAuditArchive reads the files of any replica.
+	ReadAuditArchive = rpc.NewMethod[ReadAuditArchiveRequest, AuditArchivePage](
+		511, "ReadAuditArchive", rpc.RoleServer, rpc.KindCatalog)
 )
 
 // ComputeFingerprint returns 0 for an empty list. Credential IDs are random, so a polynomial hash suffices.

@@ -892,6 +892,11 @@ func (m *AuditSequenceList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ArchivedEnd != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArchivedEnd))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Sequences) > 0 {
 		var pksize2 int
 		for _, num := range m.Sequences {
@@ -1257,6 +1262,9 @@ func (m *AuditSequenceList) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ArchivedEnd != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArchivedEnd))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3379,6 +3387,25 @@ func (m *AuditSequenceList) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Sequences", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArchivedEnd", wireType)
+			}
+			m.ArchivedEnd = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArchivedEnd |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

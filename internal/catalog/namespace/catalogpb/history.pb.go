@@ -43,9 +43,12 @@ type ChangeRecord struct {
 	Turnover []*QuotaTurnover `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
 	// The start revision of each of ended_entries. It is empty if no snapshot existed, so that none can contain them.
 	EntryStarts []uint64 `protobuf:"varint,10,rep,packed,name=entry_starts,json=entryStarts,proto3" json:"entry_starts,omitempty"`
+	// The audit log's newest sequence when the record was stored.
+	LastAuditSequence uint64 `protobuf:"varint,13,opt,name=last_audit_sequence,json=lastAuditSequence,proto3" json:"last_audit_sequence,omitempty"`
 	// The leader's clock, if it was far behind time.
 	ClockTime     int64              `protobuf:"fixed64,14,opt,name=clock_time,json=clockTime,proto3" json:"clock_time,omitempty"`
 	Changes       []*protocol.Change `protobuf:"bytes,15,rep,name=changes,proto3" json:"changes,omitempty"`
+	AuditNotes    []*AuditNote       `protobuf:"bytes,16,rep,name=audit_notes,json=auditNotes,proto3" json:"audit_notes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +153,13 @@ func (x *ChangeRecord) GetEntryStarts() []uint64 {
 	return nil
 }
 
+func (x *ChangeRecord) GetLastAuditSequence() uint64 {
+	if x != nil {
+		return x.LastAuditSequence
+	}
+	return 0
+}
+
 func (x *ChangeRecord) GetClockTime() int64 {
 	if x != nil {
 		return x.ClockTime
@@ -162,6 +172,83 @@ func (x *ChangeRecord) GetChanges() []*protocol.Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *ChangeRecord) GetAuditNotes() []*AuditNote {
+	if x != nil {
+		return x.AuditNotes
+	}
+	return nil
+}
+
+// AuditNote has the fields of an AuditRecord that a ChangeRecord and one of its changes lack.
+type AuditNote struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Sequence    uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ChangeIndex uint32                 `protobuf:"varint,2,opt,name=change_index,json=changeIndex,proto3" json:"change_index,omitempty"`
+	Action      string                 `protobuf:"bytes,3,opt,name=action,proto3" json:"action,omitempty"`
+	// Absent if it is the change's old_path.
+	SourcePath    string `protobuf:"bytes,4,opt,name=source_path,json=sourcePath,proto3" json:"source_path,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditNote) Reset() {
+	*x = AuditNote{}
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditNote) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditNote) ProtoMessage() {}
+
+func (x *AuditNote) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditNote.ProtoReflect.Descriptor instead.
+func (*AuditNote) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AuditNote) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *AuditNote) GetChangeIndex() uint32 {
+	if x != nil {
+		return x.ChangeIndex
+	}
+	return 0
+}
+
+func (x *AuditNote) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *AuditNote) GetSourcePath() string {
+	if x != nil {
+		return x.SourcePath
+	}
+	return ""
 }
 
 // ChangeRecordTasks has the fields of a ChangeRecord that purging it needs.
@@ -177,13 +264,14 @@ type ChangeRecordTasks struct {
 	MetadataBytes      uint64                 `protobuf:"varint,8,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	Turnover           []*QuotaTurnover       `protobuf:"bytes,9,rep,name=turnover,proto3" json:"turnover,omitempty"`
 	EntryStarts        []uint64               `protobuf:"varint,10,rep,packed,name=entry_starts,json=entryStarts,proto3" json:"entry_starts,omitempty"`
+	LastAuditSequence  uint64                 `protobuf:"varint,13,opt,name=last_audit_sequence,json=lastAuditSequence,proto3" json:"last_audit_sequence,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeRecordTasks) Reset() {
 	*x = ChangeRecordTasks{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[1]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +283,7 @@ func (x *ChangeRecordTasks) String() string {
 func (*ChangeRecordTasks) ProtoMessage() {}
 
 func (x *ChangeRecordTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[1]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +296,7 @@ func (x *ChangeRecordTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRecordTasks.ProtoReflect.Descriptor instead.
 func (*ChangeRecordTasks) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{1}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChangeRecordTasks) GetEpoch() uint64 {
@@ -281,6 +369,13 @@ func (x *ChangeRecordTasks) GetEntryStarts() []uint64 {
 	return nil
 }
 
+func (x *ChangeRecordTasks) GetLastAuditSequence() uint64 {
+	if x != nil {
+		return x.LastAuditSequence
+	}
+	return 0
+}
+
 // QuotaTurnover sums what commits have done below the path of a quota.
 type QuotaTurnover struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -302,7 +397,7 @@ type QuotaTurnover struct {
 
 func (x *QuotaTurnover) Reset() {
 	*x = QuotaTurnover{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -314,7 +409,7 @@ func (x *QuotaTurnover) String() string {
 func (*QuotaTurnover) ProtoMessage() {}
 
 func (x *QuotaTurnover) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -327,7 +422,7 @@ func (x *QuotaTurnover) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaTurnover.ProtoReflect.Descriptor instead.
 func (*QuotaTurnover) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *QuotaTurnover) GetPath() string {
@@ -383,7 +478,7 @@ type ChangeLogStart struct {
 
 func (x *ChangeLogStart) Reset() {
 	*x = ChangeLogStart{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -395,7 +490,7 @@ func (x *ChangeLogStart) String() string {
 func (*ChangeLogStart) ProtoMessage() {}
 
 func (x *ChangeLogStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[3]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -408,7 +503,7 @@ func (x *ChangeLogStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLogStart.ProtoReflect.Descriptor instead.
 func (*ChangeLogStart) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ChangeLogStart) GetPosition() uint64 {
@@ -443,7 +538,7 @@ type ChangeIndexRow struct {
 
 func (x *ChangeIndexRow) Reset() {
 	*x = ChangeIndexRow{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +550,7 @@ func (x *ChangeIndexRow) String() string {
 func (*ChangeIndexRow) ProtoMessage() {}
 
 func (x *ChangeIndexRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +563,7 @@ func (x *ChangeIndexRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeIndexRow.ProtoReflect.Descriptor instead.
 func (*ChangeIndexRow) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChangeIndexRow) GetBucket() uint32 {
@@ -519,7 +614,7 @@ type IndexChanges struct {
 
 func (x *IndexChanges) Reset() {
 	*x = IndexChanges{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +626,7 @@ func (x *IndexChanges) String() string {
 func (*IndexChanges) ProtoMessage() {}
 
 func (x *IndexChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[5]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +639,7 @@ func (x *IndexChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexChanges.ProtoReflect.Descriptor instead.
 func (*IndexChanges) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexChanges) GetIndexedPosition() uint64 {
@@ -583,7 +678,7 @@ type RetireVersions struct {
 
 func (x *RetireVersions) Reset() {
 	*x = RetireVersions{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +690,7 @@ func (x *RetireVersions) String() string {
 func (*RetireVersions) ProtoMessage() {}
 
 func (x *RetireVersions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[6]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +703,7 @@ func (x *RetireVersions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireVersions.ProtoReflect.Descriptor instead.
 func (*RetireVersions) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetireVersions) GetItems() []*RetireVersions_Item {
@@ -652,7 +747,7 @@ type PurgeTotals struct {
 
 func (x *PurgeTotals) Reset() {
 	*x = PurgeTotals{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +759,7 @@ func (x *PurgeTotals) String() string {
 func (*PurgeTotals) ProtoMessage() {}
 
 func (x *PurgeTotals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +772,7 @@ func (x *PurgeTotals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PurgeTotals.ProtoReflect.Descriptor instead.
 func (*PurgeTotals) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PurgeTotals) GetVersionCount() uint64 {
@@ -728,7 +823,7 @@ type SnapshotRow struct {
 
 func (x *SnapshotRow) Reset() {
 	*x = SnapshotRow{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +835,7 @@ func (x *SnapshotRow) String() string {
 func (*SnapshotRow) ProtoMessage() {}
 
 func (x *SnapshotRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +848,7 @@ func (x *SnapshotRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotRow.ProtoReflect.Descriptor instead.
 func (*SnapshotRow) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotRow) GetDirectory() uint64 {
@@ -863,7 +958,7 @@ type SnapshotDirectory struct {
 
 func (x *SnapshotDirectory) Reset() {
 	*x = SnapshotDirectory{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +970,7 @@ func (x *SnapshotDirectory) String() string {
 func (*SnapshotDirectory) ProtoMessage() {}
 
 func (x *SnapshotDirectory) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +983,7 @@ func (x *SnapshotDirectory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotDirectory.ProtoReflect.Descriptor instead.
 func (*SnapshotDirectory) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotDirectory) GetParent() uint64 {
@@ -937,7 +1032,7 @@ type SnapshotList struct {
 
 func (x *SnapshotList) Reset() {
 	*x = SnapshotList{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1044,7 @@ func (x *SnapshotList) String() string {
 func (*SnapshotList) ProtoMessage() {}
 
 func (x *SnapshotList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1057,7 @@ func (x *SnapshotList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotList.ProtoReflect.Descriptor instead.
 func (*SnapshotList) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotList) GetIds() []uint64 {
@@ -988,7 +1083,7 @@ type SnapshotReference struct {
 
 func (x *SnapshotReference) Reset() {
 	*x = SnapshotReference{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1095,7 @@ func (x *SnapshotReference) String() string {
 func (*SnapshotReference) ProtoMessage() {}
 
 func (x *SnapshotReference) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1108,7 @@ func (x *SnapshotReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReference.ProtoReflect.Descriptor instead.
 func (*SnapshotReference) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotReference) GetId() uint64 {
@@ -1038,7 +1133,7 @@ type SnapshotSummary struct {
 
 func (x *SnapshotSummary) Reset() {
 	*x = SnapshotSummary{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1145,7 @@ func (x *SnapshotSummary) String() string {
 func (*SnapshotSummary) ProtoMessage() {}
 
 func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1158,7 @@ func (x *SnapshotSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotSummary.ProtoReflect.Descriptor instead.
 func (*SnapshotSummary) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SnapshotSummary) GetCount() uint64 {
@@ -1112,7 +1207,7 @@ type HeldVersion struct {
 
 func (x *HeldVersion) Reset() {
 	*x = HeldVersion{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1219,7 @@ func (x *HeldVersion) String() string {
 func (*HeldVersion) ProtoMessage() {}
 
 func (x *HeldVersion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1232,7 @@ func (x *HeldVersion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldVersion.ProtoReflect.Descriptor instead.
 func (*HeldVersion) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HeldVersion) GetSnapshot() uint64 {
@@ -1197,7 +1292,7 @@ type RetireVersions_Item struct {
 
 func (x *RetireVersions_Item) Reset() {
 	*x = RetireVersions_Item{}
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1209,7 +1304,7 @@ func (x *RetireVersions_Item) String() string {
 func (*RetireVersions_Item) ProtoMessage() {}
 
 func (x *RetireVersions_Item) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_history_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1222,7 +1317,7 @@ func (x *RetireVersions_Item) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireVersions_Item.ProtoReflect.Descriptor instead.
 func (*RetireVersions_Item) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *RetireVersions_Item) GetVersion() uint64 {
@@ -1264,7 +1359,7 @@ var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDes
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\n" +
-	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xc6\x03\n" +
+	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xb4\x04\n" +
 	"\fChangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -1276,10 +1371,19 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
 	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12!\n" +
 	"\fentry_starts\x18\n" +
-	" \x03(\x04R\ventryStarts\x12\x1d\n" +
+	" \x03(\x04R\ventryStarts\x12.\n" +
+	"\x13last_audit_sequence\x18\r \x01(\x04R\x11lastAuditSequence\x12\x1d\n" +
 	"\n" +
 	"clock_time\x18\x0e \x01(\x10R\tclockTime\x12*\n" +
-	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\"\x80\x03\n" +
+	"\achanges\x18\x0f \x03(\v2\x10.cowstore.ChangeR\achanges\x12<\n" +
+	"\vaudit_notes\x18\x10 \x03(\v2\x1b.cowstore.catalog.AuditNoteR\n" +
+	"auditNotes\"\x83\x01\n" +
+	"\tAuditNote\x12\x1a\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
+	"\fchange_index\x18\x02 \x01(\rR\vchangeIndex\x12\x16\n" +
+	"\x06action\x18\x03 \x01(\tR\x06action\x12\x1f\n" +
+	"\vsource_path\x18\x04 \x01(\tR\n" +
+	"sourcePath\"\xb0\x03\n" +
 	"\x11ChangeRecordTasks\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -1291,7 +1395,8 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0emetadata_bytes\x18\b \x01(\x04R\rmetadataBytes\x12;\n" +
 	"\bturnover\x18\t \x03(\v2\x1f.cowstore.catalog.QuotaTurnoverR\bturnover\x12!\n" +
 	"\fentry_starts\x18\n" +
-	" \x03(\x04R\ventryStarts\"\xde\x01\n" +
+	" \x03(\x04R\ventryStarts\x12.\n" +
+	"\x13last_audit_sequence\x18\r \x01(\x04R\x11lastAuditSequence\"\xde\x01\n" +
 	"\rQuotaTurnover\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12#\n" +
 	"\rarrived_bytes\x18\x02 \x01(\x04R\farrivedBytes\x12'\n" +
@@ -1389,38 +1494,40 @@ func file_internal_catalog_namespace_catalogpb_history_proto_rawDescGZIP() []byt
 	return file_internal_catalog_namespace_catalogpb_history_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_catalog_namespace_catalogpb_history_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*ChangeRecord)(nil),        // 0: cowstore.catalog.ChangeRecord
-	(*ChangeRecordTasks)(nil),   // 1: cowstore.catalog.ChangeRecordTasks
-	(*QuotaTurnover)(nil),       // 2: cowstore.catalog.QuotaTurnover
-	(*ChangeLogStart)(nil),      // 3: cowstore.catalog.ChangeLogStart
-	(*ChangeIndexRow)(nil),      // 4: cowstore.catalog.ChangeIndexRow
-	(*IndexChanges)(nil),        // 5: cowstore.catalog.IndexChanges
-	(*RetireVersions)(nil),      // 6: cowstore.catalog.RetireVersions
-	(*PurgeTotals)(nil),         // 7: cowstore.catalog.PurgeTotals
-	(*SnapshotRow)(nil),         // 8: cowstore.catalog.SnapshotRow
-	(*SnapshotDirectory)(nil),   // 9: cowstore.catalog.SnapshotDirectory
-	(*SnapshotList)(nil),        // 10: cowstore.catalog.SnapshotList
-	(*SnapshotReference)(nil),   // 11: cowstore.catalog.SnapshotReference
-	(*SnapshotSummary)(nil),     // 12: cowstore.catalog.SnapshotSummary
-	(*HeldVersion)(nil),         // 13: cowstore.catalog.HeldVersion
-	(*RetireVersions_Item)(nil), // 14: cowstore.catalog.RetireVersions.Item
-	(*protocol.Change)(nil),     // 15: cowstore.Change
+	(*AuditNote)(nil),           // 1: cowstore.catalog.AuditNote
+	(*ChangeRecordTasks)(nil),   // 2: cowstore.catalog.ChangeRecordTasks
+	(*QuotaTurnover)(nil),       // 3: cowstore.catalog.QuotaTurnover
+	(*ChangeLogStart)(nil),      // 4: cowstore.catalog.ChangeLogStart
+	(*ChangeIndexRow)(nil),      // 5: cowstore.catalog.ChangeIndexRow
+	(*IndexChanges)(nil),        // 6: cowstore.catalog.IndexChanges
+	(*RetireVersions)(nil),      // 7: cowstore.catalog.RetireVersions
+	(*PurgeTotals)(nil),         // 8: cowstore.catalog.PurgeTotals
+	(*SnapshotRow)(nil),         // 9: cowstore.catalog.SnapshotRow
+	(*SnapshotDirectory)(nil),   // 10: cowstore.catalog.SnapshotDirectory
+	(*SnapshotList)(nil),        // 11: cowstore.catalog.SnapshotList
+	(*SnapshotReference)(nil),   // 12: cowstore.catalog.SnapshotReference
+	(*SnapshotSummary)(nil),     // 13: cowstore.catalog.SnapshotSummary
+	(*HeldVersion)(nil),         // 14: cowstore.catalog.HeldVersion
+	(*RetireVersions_Item)(nil), // 15: cowstore.catalog.RetireVersions.Item
+	(*protocol.Change)(nil),     // 16: cowstore.Change
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
-	2,  // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	15, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
-	2,  // 2: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
-	4,  // 3: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	14, // 4: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
-	10, // 5: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
-	10, // 6: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	3,  // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	16, // 1: cowstore.catalog.ChangeRecord.changes:type_name -> cowstore.Change
+	1,  // 2: cowstore.catalog.ChangeRecord.audit_notes:type_name -> cowstore.catalog.AuditNote
+	3,  // 3: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
+	5,  // 4: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
+	15, // 5: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
+	11, // 6: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
+	11, // 7: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -1434,7 +1541,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
