@@ -26,7 +26,8 @@ import (
 // While the cluster is slow, Begin and the reads of a Reader wait for earlier commits and reads. They fail at once with
 // ErrOverloaded if 256 calls are waiting, the first for over 500 ms.
 type Client struct {
-	options clientOptions
+	options    clientOptions
+	mountPoint string
 	// connection is nil if WithRuntime supplied the network.
 	connection *connection.Connection
 	// stopFollowing is nil unless followSimulatedMembership has started.
@@ -61,7 +62,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	if parsed.isResumable {
 		queueTimeout = sched.NoTimeout
 	}
-	c := &Client{options: parsed}
+	c := &Client{options: parsed, mountPoint: config.MountPoint}
 	if err := c.openDiskCache(config.ClusterID); err != nil {
 		return nil, err
 	}

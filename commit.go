@@ -294,7 +294,10 @@ func (t *Transaction) flushOperations(ctx context.Context) (encoded []*protocol.
 			})
 		}
 	}
-	return encoded, cmp.Or(group.Wait(), err)
+	if err := cmp.Or(group.Wait(), err); err != nil {
+		return nil, err
+	}
+	return encoded, checkOwnershipLevel(t.lease.Level, encoded)
 }
 
 func (f *File) flushOperation(ctx context.Context, earlier []operation) (*protocol.Operation, error) {

@@ -30,6 +30,9 @@ type Config struct {
 	Insecure     bool
 	Name, Role   string
 	CredentialID uint64
+	// MountPoint is the canonical path at which the studio's machines mount the store's root, or empty. The absolute
+	// targets of symbolic links may begin with it.
+	MountPoint string
 
 	// source supplies the renewals of Certificate.
 	source *config.CertificateFile
@@ -48,6 +51,7 @@ func LoadConfig(path string) (Config, error) {
 	return Config{
 		Catalogs: file.Catalogs, ClusterID: file.ClusterID, CA: file.CA, Certificate: file.Certificate, Key: file.Key,
 		Insecure: file.Insecure, Name: file.Name, Role: file.Role, CredentialID: file.CredentialID, source: file.Source,
+		MountPoint: file.GetMountPoint(),
 	}, nil
 }
 

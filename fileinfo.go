@@ -38,6 +38,7 @@ type FileInfo struct {
 	// Mode holds the permission, setuid, setgid and sticky bits. The store records them and does not enforce them.
 	Mode         fs.FileMode `json:"mode"`
 	ModifiedTime time.Time   `json:"modified_time"`
+	Ownership
 	// ChangedTime is when the content, the attributes, the name or a directory's entries last changed, and CommitTime
 	// when this version was committed. No client can set them.
 	ChangedTime time.Time `json:"changed_time"`
@@ -80,6 +81,7 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		ModifiedTime:  time.Unix(0, file.GetModifiedTime()),
 		ChangedTime:   time.Unix(0, cmp.Or(file.GetChangedTime(), file.GetModifiedTime())),
 		CommitTime:    time.Unix(0, cmp.Or(file.GetCommitTime(), file.GetModifiedTime())),
+		Ownership:     decodeOwnership(file.GetOwnership()),
 		IsDeleted:     file.GetIsDeleted(),
 		Identity:      file.ResolveIdentity(),
 		WriteAccess:   decodeWriteAccess(file.GetWriteAccess()),

@@ -13,11 +13,12 @@ import (
 // FS returns a read-only view of the store, in which the name "show/a.usd" is the path "/show/a.usd". It follows
 // symbolic links, taking absolute targets as paths in the store. It implements fs.StatFS, fs.ReadDirFS and
 // fs.ReadLinkFS, and its regular files implement io.ReaderAt and io.Seeker. ctx governs all of its calls.
-func (c *Client) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, tree: c} }
+func (c *Client) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, client: c, tree: c} }
 
 type fileSystem struct {
-	ctx  context.Context
-	tree Tree
+	ctx    context.Context
+	client *Client
+	tree   Tree
 }
 
 func (f *fileSystem) Open(name string) (fs.File, error) {
@@ -70,7 +71,7 @@ func useEntry[T any](
 	if !fs.ValidPath(name) {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
 	}
-	entry, err := (&pathResolver{tree: f.tree}).resolvePath(f.ctx, path.Join("/", name), followLast)
+	entry, err := (&pathResolver{client: f.client, tree: f.tree}).resolvePath(f.ctx, path.Join("/", name), followLast)
 	if err := cmp.Or(err, entry.lookupError); err != nil {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: err}
 	}

@@ -9,20 +9,27 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // maxSymlinkCount bounds the symbolic links followed for one path, as on Linux.
 const maxSymlinkCount = 40
 
 // EvalSymlinks returns path with the symbolic links in its parent directories replaced by their targets, and with
-// followLast also one in its last component. An absolute target is a path in the store. The result need not exist.
+// followLast also one in its last component. An absolute target is a path in the store, after
+// TrimMountPoint. The result need not exist.
 func (c *Client) EvalSymlinks(ctx context.Context, path string, followLast bool) (string, error) {
 	path, err := c.expandPath(ctx, path)
 	if err != nil {
 		return "", err
 	}
-	entry, err := (&pathResolver{tree: c}).resolvePath(ctx, path, followLast)
+	entry, err := (&pathResolver{client: c, tree: c}).resolvePath(ctx, path, followLast)
 	return entry.Path, err
+}
+
+// TrimMountPoint returns the target of a symbolic link without the prefix Config.MountPoint, if it has that.
+func (c *Client) TrimMountPoint(target string) string {
+	return limits.ReplacePathPrefix(target, c.mountPoint, "/")
 }
 
 type resolvedEntry struct {
@@ -32,6 +39,7 @@ type resolvedEntry struct {
 }
 
 type pathResolver struct {
+	client       *Client
 	tree         Tree
 	symlinkCount int
 }
@@ -65,7 +73,7 @@ func (r *pathResolver) resolveTarget(ctx context.Context, link FileInfo) (entry 
 	if path.IsAbs(link.SymlinkTarget) {
 		entry.Path = "/"
 	}
-	for name := range strings.SplitSeq(link.SymlinkTarget, "/") {
+	for name := range strings.SplitSeq(r.client.TrimMountPoint(link.SymlinkTarget), "/") {
 		if needsDirectory := name == "" || name == "." || name == ".."; needsDirectory && entry.Type != TypeDirectory {
 			return resolvedEntry{}, cmp.Or(entry.lookupError, errcode.NotDirectory.Errorf("%q is not a directory", entry.Path))
 		}

@@ -190,9 +190,9 @@ func (v *View) EvalSymlinks(ctx context.Context, path string, followLast bool) (
 	if err != nil {
 		return "", err
 	}
-	entry, err := (&pathResolver{tree: v}).resolvePath(ctx, path, followLast)
+	entry, err := (&pathResolver{client: v.client, tree: v}).resolvePath(ctx, path, followLast)
 	return entry.Path, err
 }
 
 // FS is Client.FS for the view.
-func (v *View) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, tree: v} }
+func (v *View) FS(ctx context.Context) fs.FS { return &fileSystem{ctx: ctx, client: v.client, tree: v} }

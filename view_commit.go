@@ -82,7 +82,7 @@ func (t *Transaction) addPastFile(ctx context.Context, view *View, past FileInfo
 		for _, name := range slices.Sorted(maps.Keys(past.ExtendedAttributes)) {
 			options = append(options, WithExtendedAttribute(name, past.ExtendedAttributes[name]))
 		}
-		options = append(options, WithMode(past.Mode), WithModifiedTime(past.ModifiedTime))
+		options = append(options, WithMode(past.Mode), WithOwnership(past.Ownership), WithModifiedTime(past.ModifiedTime))
 	}
 	if past.Type == TypeSymlink {
 		return t.Symlink(past.SymlinkTarget, parsed.path, options...)

@@ -52,6 +52,7 @@ type request struct {
 	FollowLast     bool             `json:"follow_last"`
 	Permissions    *uint32          `json:"permissions"`
 	ModifiedTimeNs *int64           `json:"modified_time_ns"`
+	cowstore.Ownership
 	// ExtendedAttributes has a nil value for each name to remove.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes"`
 
@@ -92,6 +93,7 @@ func (r *request) listOptions() []cowstore.OperationOption {
 	if r.Permissions != nil {
 		options = append(options, cowstore.WithMode(filemode.Decode(*r.Permissions)))
 	}
+	options = append(options, cowstore.WithOwnership(r.Ownership))
 	if r.ModifiedTimeNs != nil {
 		options = append(options, cowstore.WithModifiedTime(time.Unix(0, *r.ModifiedTimeNs)))
 	}
@@ -133,6 +135,7 @@ type fileInfo struct {
 	ChangedTimeNs  int64             `json:"changed_time_ns"`
 	CommitTimeNs   int64             `json:"commit_time_ns"`
 	IsDeleted      bool              `json:"is_deleted"`
+	cowstore.Ownership
 }
 
 func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
@@ -141,6 +144,7 @@ func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
 		Permissions: filemode.Encode(info.Mode), ModifiedTimeNs: info.ModifiedTime.UnixNano(),
 		Owner: info.Owner, Author: info.Author, SymlinkTarget: info.SymlinkTarget, BlockSize: info.BlockSize,
 		ChangedTimeNs: info.ChangedTime.UnixNano(), CommitTimeNs: info.CommitTime.UnixNano(), IsDeleted: info.IsDeleted,
+		Ownership: info.Ownership,
 	}
 }
 

@@ -82,6 +82,8 @@ func (s *server) callTree(ctx context.Context, tree cowstore.Tree, call *request
 		return info.ExtendedAttributes, err
 	case "resolve_symlinks":
 		return tree.EvalSymlinks(ctx, call.Path, call.FollowLast)
+	case "trim_mount_point":
+		return s.client.TrimMountPoint(call.Source), nil
 	case "list_directory":
 		return collectEntries(tree.ReadDir(ctx, call.Path), encodeFileInfo)
 	}

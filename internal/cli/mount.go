@@ -23,6 +23,7 @@ const mountMemoryBudget = 400 << 20
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
 	var diskCache diskCacheFlags
+	var isStartedByHelper bool
 	cacheSize := int64(64 << 20)
 	command := &cobra.Command{
 		Use:   "mount DIRECTORY",
@@ -30,6 +31,10 @@ func newMountCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
+			if isStartedByHelper {
+				// `mount -a` recognizes a mounted line of fstab by its source.
+				options.Source, options.NotifyReady = app.configPath, newReadyNotifier()
+			}
 			if err := diskCache.validateForMount(command, options.Directory); err != nil {
 				return err
 			}
@@ -49,6 +54,10 @@ func newMountCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
 		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
 	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse every change with EROFS")
+	command.Flags().BoolVar(&options.IsShared, "allow-other", false,
+		"serve all local users, store owners and groups, and enforce modes")
+	command.Flags().BoolVar(&isStartedByHelper, helperFlag, false, "")
+	command.Flag(helperFlag).Hidden = true
 	diskCache.register(command)
 	return command
 }
@@ -78,7 +87,7 @@ func (a *application) serveMount(
 	if err != nil {
 		return traffic, err
 	}
-	options.Logger, options.ClusterID = logger, config.ClusterID
+	options.Logger, options.ClusterID, options.StudioMountPoint = logger, config.ClusterID, config.MountPoint
 	options.Timeout, options.FileTimeout = a.timeout, outage.Timeout
 	if a.hasTimeout {
 		options.FileTimeout = a.timeout

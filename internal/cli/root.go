@@ -35,6 +35,9 @@ func Run(arguments []string) int {
 
 	app := &application{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, timeout: defaultTimeout, signals: signals}
 	root := newRootCommand(app)
+	if isMountHelperCall(arguments) {
+		root = newMountHelperCommand(app)
+	}
 	root.SetArgs(arguments)
 	isCommandLineValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {

@@ -33,6 +33,13 @@ func newStatCommand(app *application) *cobra.Command {
 	return command
 }
 
+func formatUnixID(id *uint32) string {
+	if id == nil {
+		return ""
+	}
+	return fmt.Sprint(*id)
+}
+
 func formatFileDetails(info cowstore.FileInfo) [][]string {
 	rows := [][]string{
 		{"Path:", info.Path},
@@ -41,6 +48,8 @@ func formatFileDetails(info cowstore.FileInfo) [][]string {
 		{"Version:", fmt.Sprint(info.Version)},
 		{"Size:", fmt.Sprintf("%d (%s)", info.Size, units.FormatSize(info.Size))},
 		{"Mode:", formatMode(info)},
+		{"UID:", formatUnixID(info.UserID)},
+		{"GID:", formatUnixID(info.GroupID)},
 		{"Modified:", info.ModifiedTime.Local().Format(time.RFC3339)},
 		{"Owner:", info.Owner},
 		{"Author:", info.Author},

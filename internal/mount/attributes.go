@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -77,10 +78,11 @@ func (n *kernelInode) touchDirectory() {
 func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	size := uint64(n.getReportedSize()) + uint64(len(n.info.SymlinkTarget))
+	size := uint64(n.getReportedSize()) + uint64(len(v.symlinks.convertToLocal(n.info.SymlinkTarget)))
 	attributes := fuse.Attr{
 		Ino: n.inodeNumber, Size: size, Blocks: (n.getAllocatedSize(size) + sectorSize - 1) / sectorSize,
-		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
+		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode),
+		Owner: v.getOwner(n.info.Ownership),
 	}
 	if !n.save.IsUnlinked() && !n.locking.isRemoved {
 		attributes.Nlink = 1
@@ -105,27 +107,30 @@ func (h *attributeHandler) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, o
 }
 
 func (h *attributeHandler) setAttributes(in *fuse.SetAttrIn) error {
+	n := h.getSubject(in.NodeId)
+	if h.isShared && in.Valid&(fuse.FATTR_UID|fuse.FATTR_GID) != 0 {
+		return h.changeOwner(in, n)
+	}
 	if in.Valid&fuse.FATTR_UID != 0 && in.Uid != h.owner.Uid || in.Valid&fuse.FATTR_GID != 0 && in.Gid != h.owner.Gid {
 		return syscall.EPERM
 	}
 	// Each system call sets one of the size, the mode and the times. A truncation updates the time by itself.
-	n := h.getSubject(in.NodeId)
 	if size, ok := in.GetSize(); ok {
 		return h.setSize(in, int64(size))
 	}
 	if bits, ok := in.GetMode(); ok {
 		mode := filemode.Decode(bits)
-		return h.changeAttribute(in.Unique, n, cowstore.WithMode(mode), func(info *cowstore.FileInfo) error {
+		return h.changeAttribute(in.Unique, n, func(info *cowstore.FileInfo) error {
 			info.Mode = mode
 			return nil
-		})
+		}, cowstore.WithMode(mode))
 	}
 	if modified, ok := in.GetMTime(); ok {
 		h.writeBackMappings(n)
-		return h.changeAttribute(in.Unique, n, cowstore.WithModifiedTime(modified), func(info *cowstore.FileInfo) error {
+		return h.changeAttribute(in.Unique, n, func(info *cowstore.FileInfo) error {
 			info.ModifiedTime = modified
 			return nil
-		})
+		}, cowstore.WithModifiedTime(modified))
 	}
 	return nil
 }
@@ -145,9 +150,9 @@ func (h *attributeHandler) setSize(in *fuse.SetAttrIn, size int64) error {
 // attributeEdit changes info, even if it returns an error because the change is not allowed.
 type attributeEdit func(info *cowstore.FileInfo) error
 
-// changeAttribute commits change, or adds it to n's draft. apply makes the same change to the inode's own attributes.
+// changeAttribute commits changes, or adds them to n's draft. apply does the same to the inode's own attributes.
 func (h *attributeHandler) changeAttribute(
-	requestID uint64, n *kernelInode, change cowstore.OperationOption, apply attributeEdit,
+	requestID uint64, n *kernelInode, apply attributeEdit, changes ...cowstore.OperationOption,
 ) error {
 	if n.kind != kindEntry {
 		return syscall.EROFS
@@ -166,11 +171,11 @@ func (h *attributeHandler) changeAttribute(
 	}
 	info.ChangedTime = time.Now()
 	if n.draft != nil {
-		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
+		n.draft.attributeChanges = append(n.draft.attributeChanges, changes...)
 		n.draft.attributeEdits = append(n.draft.attributeEdits, apply)
 	} else if !n.save.IsUnlinked() {
 		encodedLog := encodeTouchedWriteLog(n.info, info.ModifiedTime)
-		if entry, err := h.commitAttribute(n, change, encodedLog); err == nil {
+		if entry, err := h.commitAttribute(n, changes, encodedLog); err == nil {
 			if encodedLog != nil {
 				info.ExtendedAttributes = addWriteLog(info, encodedLog)
 			}
@@ -192,13 +197,13 @@ func (h *attributeHandler) isConcurrentRemoval(n *kernelInode, err error) bool {
 		time.Since(n.refreshedAt) < attributeTimeout
 }
 
-// commitAttribute applies change to any version of n's file, but not to a file that has replaced it. Only n's own
+// commitAttribute applies changes to any version of n's file, but not to a file that has replaced it. Only n's own
 // version gets encodedLog, which may be nil. It requires n's mutex.
 func (h *attributeHandler) commitAttribute(
-	n *kernelInode, change cowstore.OperationOption, encodedLog []byte,
+	n *kernelInode, changes []cowstore.OperationOption, encodedLog []byte,
 ) (cowstore.FileInfo, error) {
 	for version, filePath := n.info.Version, h.inodes.getFilePath(n); ; {
-		options := []cowstore.OperationOption{change, cowstore.IfVersion(version)}
+		options := append(slices.Clone(changes), cowstore.IfVersion(version))
 		if encodedLog != nil && version == n.info.Version {
 			options = append(options, cowstore.WithExtendedAttribute(writeLogAttribute, encodedLog))
 		}
@@ -213,9 +218,9 @@ func (h *attributeHandler) commitAttribute(
 	}
 }
 
-// listAttributeChanges returns the options that replace the mode and the extended attributes of old with those of info.
+// listAttributeChanges returns the options that replace the attributes of old, other than its time, with those of info.
 func listAttributeChanges(old, info cowstore.FileInfo) []cowstore.OperationOption {
-	changes := []cowstore.OperationOption{cowstore.WithMode(info.Mode)}
+	changes := []cowstore.OperationOption{cowstore.WithMode(info.Mode), cowstore.WithOwnership(info.Ownership)}
 	for name := range old.ExtendedAttributes {
 		changes = append(changes, cowstore.WithoutExtendedAttribute(name))
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/model/filemode"
 )
 
 var errOutdatedOperand = errors.New("another machine has changed the entry since its lookup")
@@ -24,8 +23,9 @@ type entryHandler struct {
 
 // Mkdir implements fuse.RawFileSystem.
 func (h *entryHandler) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
+	mode, ownership := h.describeNewEntry(&in.InHeader, in.Mode|syscall.S_IFDIR)
 	return h.createEntry(in.NodeId, name, out, func(transaction *cowstore.Transaction, path string) error {
-		return transaction.Mkdir(path, cowstore.WithMode(filemode.Decode(in.Mode)))
+		return transaction.Mkdir(path, cowstore.WithMode(mode), cowstore.WithOwnership(ownership))
 	})
 }
 
@@ -36,14 +36,15 @@ func (h *entryHandler) Symlink(
 	if !utf8.ValidString(target) {
 		return fuse.EINVAL
 	}
+	_, ownership := h.describeNewEntry(header, syscall.S_IFLNK)
 	return h.createEntry(header.NodeId, name, out, func(transaction *cowstore.Transaction, path string) error {
-		return transaction.Symlink(target, path)
+		return transaction.Symlink(h.symlinks.convertToStored(target), path, cowstore.WithOwnership(ownership))
 	})
 }
 
 // Readlink implements fuse.RawFileSystem.
 func (h *entryHandler) Readlink(_ <-chan struct{}, header *fuse.InHeader) ([]byte, fuse.Status) {
-	return []byte(h.inodes.getInode(header.NodeId).getInfo().SymlinkTarget), fuse.OK
+	return []byte(h.symlinks.convertToLocal(h.inodes.getInode(header.NodeId).getInfo().SymlinkTarget)), fuse.OK
 }
 
 // Link implements fuse.RawFileSystem. EPERM is the error of link(2) on a file system without hard links.
@@ -56,8 +57,9 @@ func (h *entryHandler) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, o
 	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
 		return fuse.EPERM
 	}
+	mode, ownership := h.describeNewEntry(&in.InHeader, in.Mode)
 	return h.createEntry(in.NodeId, name, out, func(transaction *cowstore.Transaction, path string) error {
-		_, err := transaction.Create(h.ctx, path, cowstore.WithMode(filemode.Decode(in.Mode)))
+		_, err := transaction.Create(h.ctx, path, cowstore.WithMode(mode), cowstore.WithOwnership(ownership))
 		return err
 	})
 }

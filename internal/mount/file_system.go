@@ -36,6 +36,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
 		fileCtx: client.NewTransferContext(ctx), namespace: catalogNamespace{client},
+		isShared: options.IsShared, symlinks: newSymlinkMapper(options, root.Path),
 		processes: &process.Proc{}, unmounting: make(chan struct{}),
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxTemporaryPinCount),
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"sort"
 	"syscall"
@@ -324,14 +323,9 @@ func (p *publisher) acceptChange(n *kernelInode) error {
 	return nil
 }
 
-// clearPrivilegeBits does for a modified file what HANDLE_KILLPRIV_V2 leaves to the file system. Without group execute
-// permission, the set-group-ID bit grants nothing. It requires the mutex and a draft.
+// clearPrivilegeBits requires the mutex and a draft.
 func (n *kernelInode) clearPrivilegeBits() {
-	mode := n.info.Mode &^ os.ModeSetuid
-	if mode&unix.S_IXGRP != 0 {
-		mode &^= os.ModeSetgid
-	}
-	if mode != n.info.Mode {
+	if mode := dropPrivilegeBits(n.info.Mode); mode != n.info.Mode {
 		n.info.Mode, n.draft.attributeChanges = mode, append(n.draft.attributeChanges, cowstore.WithMode(mode))
 	}
 }

@@ -179,5 +179,5 @@ func (n *kernelInode) mergeEntry(entry cowstore.FileInfo) {
 		// The edit's checks applied to the attributes at the time of its system call.
 		_ = edit(&entry)
 	}
-	n.info.Mode, n.info.ExtendedAttributes = entry.Mode, entry.ExtendedAttributes
+	n.info.Mode, n.info.Ownership, n.info.ExtendedAttributes = entry.Mode, entry.Ownership, entry.ExtendedAttributes
 }

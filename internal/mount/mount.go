@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/mount/mountpoint"
 )
 
@@ -34,6 +35,14 @@ type Options struct {
 	Timeout, FileTimeout time.Duration
 	// IsReadOnly makes the kernel refuse every change. Such a mount leaves the spools of earlier ones alone.
 	IsReadOnly bool
+	// IsShared admits all local users. The mount then stores owners and groups, and the kernel enforces them.
+	IsShared bool
+	// StudioMountPoint is cowstore.Config.MountPoint.
+	StudioMountPoint string
+	// Source, unless it is empty, replaces "cowstore" in the first field of /proc/mounts.
+	Source string
+	// NotifyReady, unless it is nil, is called once the mount serves requests.
+	NotifyReady func()
 	// Logger must not block, because handlers log with locks held.
 	Logger *slog.Logger
 }
@@ -57,7 +66,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if options.RecoveryDirectory, err = resolveRecoveryDirectory(options); err != nil {
 		return fmt.Errorf("--recovery-directory must be a writable directory on a local disk: %s", err.Error())
 	}
-	if err := openLease(ctx, client); err != nil {
+	if err := openLease(ctx, client, options); err != nil {
 		return err
 	}
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
@@ -70,6 +79,9 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	unmounted, err := startServer(fs, options)
 	if err == nil {
 		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
+		if options.NotifyReady != nil {
+			options.NotifyReady()
+		}
 		go fs.relocator.pollOrigins(requestCtx)
 		go fs.publisher.pollWriters(requestCtx)
 		select {
@@ -86,12 +98,16 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 }
 
 // openLease reports a refusal of the lease at the start, when it is not yet the error of a system call.
-func openLease(ctx context.Context, client *cowstore.Client) error {
+func openLease(ctx context.Context, client *cowstore.Client, options Options) error {
 	transaction, err := client.Begin(ctx)
-	if err == nil {
-		transaction.Abort()
+	if err != nil {
+		return err
 	}
-	return err
+	defer transaction.Abort()
+	if options.IsShared {
+		return feature.Level(transaction.GetFeatureLevel()).Require(feature.Level3, "`cowstore mount --allow-other`")
+	}
+	return nil
 }
 
 // startServer mounts fs, and returns a channel that is closed when the kernel has ended the connection.
@@ -130,8 +146,11 @@ func newMountOptions(options Options) *fuse.MountOptions {
 	if options.IsReadOnly {
 		flags = append(flags, mountpoint.ReadOnlyFlag)
 	}
+	if options.IsShared {
+		flags = append(flags, mountpoint.SharedFlags...)
+	}
 	return &fuse.MountOptions{
-		FsName:        "cowstore",
+		FsName:        cmp.Or(options.Source, "cowstore"),
 		Name:          "cowstore",
 		Options:       flags,
 		EnableLocks:   true,

@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/model/filemode"
 )
 
 // openHandler serves the requests that open files.
@@ -98,8 +97,9 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		return nil, err
 	}
 	defer release()
+	mode, ownership := h.describeNewEntry(&in.InHeader, in.Mode)
 	created := h.newInode(kindEntry, cowstore.FileInfo{
-		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
+		Type: cowstore.TypeFile, Mode: mode, Ownership: ownership, ModifiedTime: time.Now(),
 	})
 	// The search of /proc overlaps the round trip.
 	var claim errgroup.Group

@@ -81,6 +81,10 @@ func (f *parentFilter) OpenDir(c cancellation, in *fuse.OpenIn, out *fuse.OpenOu
 // GetAttr implements fuse.RawFileSystem. A mount point must answer during an outage.
 func (f *parentFilter) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if f.relocator.inodes.getInode(in.NodeId).isDirectory() {
+		if f.relocator.isShared {
+			// With default_permissions, chdir sends this request instead of ACCESS.
+			defer f.relocator.mayHaveOrigins.Notify()
+		}
 		ctx, cancel := context.WithTimeout(f.relocator.ctx, refreshTimeout)
 		defer cancel()
 		if status := f.checkPath(ctx, &in.InHeader); !status.Ok() {

@@ -21,12 +21,15 @@ const (
 	searchPermissionTimeout = 100 * time.Millisecond
 )
 
-// permissionFilter enforces the owner's mode bits; the kernel admits no other user. The option default_permissions
-// would do that too, but the kernel would then answer access(2) itself, without regard to grants.
+// permissionFilter enforces the owner's mode bits on a mount that admits no other user. A shared mount leaves that to
+// default_permissions, with which the kernel answers access(2) itself, without regard to grants.
 type permissionFilter struct{ *fileSystem }
 
 // checkPermission returns EACCES unless the request's thread has the access in mask to an inode.
 func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64, mask uint32) error {
+	if f.isShared {
+		return nil
+	}
 	n := f.inodes.getInode(inodeID)
 	if n.needsCurrentMode(mask) && !f.processes.CanOverrideMode(int(header.Pid)) {
 		ctx, cancel := f.newAccessContext(inodeID, mask)

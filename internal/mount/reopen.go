@@ -76,7 +76,8 @@ func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
 		return false
 	}
 	isReplaced := n.reopens.showsReplacement.Load() || n.save.IsUnlinked() || newest.Info().Identity != n.identity.Load()
-	if isReplaced && isWriter {
+	// The kernel has checked the permissions of n.
+	if isReplaced && isWriter || !h.hasSamePermissions(n.info, newest.Info()) {
 		newest.Close()
 		return false
 	}

@@ -101,7 +101,8 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 			return os.ErrNotExist
 		}
 		conflictName := filename.FormatDiverted(targetName, string(save.LabelConflict))
-		_, err := transaction.CloneReader(own, r.inodes.getChildPath(parent, conflictName))
+		_, err := transaction.CloneReader(own, r.inodes.getChildPath(parent, conflictName),
+			cowstore.WithOwnership(own.Info().Ownership))
 		return err
 	})
 	if err != nil {

@@ -84,12 +84,19 @@ func presentEntry(directoryKind inodeKind, info cowstore.FileInfo) (directoryEnt
 	return directoryEntry{name: name, fileType: info.Type, identity: info.Identity}, name != versionIndexName
 }
 
-// describeVersionDirectory returns zero for a zero subject, which stands for an absent entry.
+// describeVersionDirectory returns zero for a zero subject, which stands for an absent entry. The index of a directory
+// shows its names, and so has its permissions.
 func describeVersionDirectory(subject cowstore.FileInfo) cowstore.FileInfo {
 	if subject.Type == "" {
 		return subject
 	}
-	return cowstore.FileInfo{Type: cowstore.TypeDirectory, Mode: 0o755, ModifiedTime: subject.ModifiedTime}
+	info := cowstore.FileInfo{
+		Type: cowstore.TypeDirectory, Mode: 0o755, Ownership: subject.Ownership, ModifiedTime: subject.ModifiedTime,
+	}
+	if subject.Type == cowstore.TypeDirectory {
+		info.Mode = subject.Mode.Perm()
+	}
+	return info
 }
 
 // describeVersion gives a version an inode number of its own, so that cp does not take it for the current file. It

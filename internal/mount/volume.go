@@ -26,6 +26,8 @@ type volume struct {
 	logger       *slog.Logger
 	owner        fuse.Owner
 	server       *fuse.Server
+	isShared     bool
+	symlinks     symlinkMapper
 	// unmounting is closed when the shutdown begins.
 	unmounting chan struct{}
 	// timeout bounds the repetitions of a change that loses races against other machines.

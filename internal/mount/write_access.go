@@ -67,7 +67,8 @@ func (p *publisher) keepRefusedDraft(n *kernelInode) {
 	err := d.prepareFile()
 	if err == nil {
 		recoveryPath := p.inodes.getChildPath(parent, filename.FormatDiverted(name, string(save.LabelRecovery)))
-		err = cmp.Or(d.file.SaveAs(recoveryPath, cowstore.WithMode(n.info.Mode)), d.file.SaveAsDeleted(recoveryPath))
+		err = cmp.Or(d.file.SaveAs(recoveryPath, cowstore.WithMode(n.info.Mode), cowstore.WithOwnership(n.info.Ownership)),
+			d.file.SaveAsDeleted(recoveryPath))
 	}
 	if err == nil {
 		result, err = d.transaction.Commit(p.fileCtx)

@@ -98,10 +98,10 @@ func (h *attributeHandler) editExtendedAttributes(
 	header *fuse.InHeader, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
 ) fuse.Status {
 	n := h.getSubject(header.NodeId)
-	return h.convertError(h.changeAttribute(header.Unique, n, change, func(info *cowstore.FileInfo) error {
+	return h.convertError(h.changeAttribute(header.Unique, n, func(info *cowstore.FileInfo) error {
 		attributes := map[string][]byte{}
 		maps.Copy(attributes, info.ExtendedAttributes)
 		info.ExtendedAttributes = attributes
 		return edit(attributes)
-	}))
+	}, change))
 }

@@ -59,7 +59,9 @@ def _require_directory(stat: Callable[[str], FileInfo], path: str) -> None:
         raise NotDirectoryError(errno.ENOTDIR, f"{path!r} is not a directory")
 
 
-def trace_symlinks(stat: Callable[[str], FileInfo], path: str, follow_last: bool = True) -> Iterator[str]:
+def trace_symlinks(
+    client: Client, stat: Callable[[str], FileInfo], path: str, follow_last: bool = True
+) -> Iterator[str]:
     """Yield each symlink that the resolution of `path` follows, and then the resolved path."""
     resolved, remaining, symlink_count = "/", _split_path(path), 0
     if ".." in remaining:
@@ -80,7 +82,7 @@ def trace_symlinks(stat: Callable[[str], FileInfo], path: str, follow_last: bool
             raise InvalidArgumentError(errno.E2BIG, f"{path!r} has over {_MAX_SYMLINK_COUNT} levels of symlinks")
         yield child
         resolved = "/" if entry.symlink_target.startswith("/") else resolved
-        remaining = entry.symlink_target.split("/") + remaining
+        remaining = client._call_method("trim_mount_point", source=entry.symlink_target).split("/") + remaining
     yield resolved
 
 
@@ -272,4 +274,4 @@ class PlanningTransaction(Transaction):
         return [dataclasses.replace(entry, path=posixpath.join(path, name)) for name, entry in listed if entry]
 
     def resolve_symlinks(self, path: str, *, follow_last: bool = True) -> str:
-        return list(trace_symlinks(self._stat_component, path, follow_last))[-1]
+        return list(trace_symlinks(self._client, self._stat_component, path, follow_last))[-1]

@@ -39,6 +39,8 @@ class FileInfo:
     changed_time_ns: int = 0
     commit_time_ns: int = 0
     is_deleted: bool = False
+    uid: int | None = None
+    gid: int | None = None
 
     @property
     def modified_time(self) -> datetime.datetime:

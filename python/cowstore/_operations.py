@@ -61,9 +61,13 @@ class Operations(abc.ABC, Generic[Result]):
         *,
         permissions: int | None = None,
         modified_time_ns: int | None = None,
+        uid: int | None = None,
+        gid: int | None = None,
         extended_attributes: Mapping[str, bytes | None] | None = None,
     ) -> Result:
         """Change attributes without adding a version. A value of None in `extended_attributes` removes that name."""
+        if any(value is not None and not 0 <= value < 2**32 - 1 for value in (uid, gid)):
+            raise ValueError(f"uid={uid} and gid={gid} must be from 0 to {2**32 - 2}")
         encoded = {
             name: None if value is None else base64.b64encode(value).decode()
             for name, value in (extended_attributes or {}).items()
@@ -73,5 +77,7 @@ class Operations(abc.ABC, Generic[Result]):
             path=path,
             permissions=permissions,
             modified_time_ns=modified_time_ns,
+            uid=uid,
+            gid=gid,
             extended_attributes=encoded,
         )

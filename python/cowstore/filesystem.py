@@ -488,7 +488,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def _is_link_to(self, path: str, target: str) -> bool:
         """Report whether `path` is a symlink whose resolution reaches the existing entry `target`."""
         with contextlib.suppress(*_ABSENCE_ERRORS, InvalidArgumentError):
-            visited = trace_symlinks(self._get_namespace().stat, path)
+            visited = trace_symlinks(self.client, self._get_namespace().stat, path)
             return self.islink(path) and self.lexists(target) and target in visited
         return False
 

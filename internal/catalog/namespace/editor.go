@@ -25,9 +25,12 @@ type editor struct {
 	budget             *workBudget
 	lastStampedVersion uint64
 	// touchedKeys has the entries of the last directories whose times have been advanced, the newest first.
-	touchedKeys [2]state.Key
-	quotas      affectedQuotas
-	charges     []metadataCharge
+	touchedKeys       [2]state.Key
+	touchedOwnerships [2]*protocol.Ownership
+	// parentOwnership is that of the existing directory which the last createParents has touched.
+	parentOwnership *protocol.Ownership
+	quotas          affectedQuotas
+	charges         []metadataCharge
 	// coauthors are the users of a merge's patches, other than caller.
 	coauthors []string
 	// targets and sources resolve the operations' paths.
@@ -64,7 +67,7 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 	file := &protocol.FileInfo{
 		Inode: inode, Version: inode, Owner: e.caller.User, Author: e.caller.User, ModifiedTime: e.caller.Time,
 		Type: template.Type, Root: template.Root, SymlinkTarget: template.SymlinkTarget,
-		Mode: template.Mode, ExtendedAttributes: template.ExtendedAttributes,
+		Mode: template.Mode, ExtendedAttributes: template.ExtendedAttributes, Ownership: template.Ownership,
 	}
 	e.lastStampedVersion = inode
 	if e.level >= feature.Level2 {
@@ -100,7 +103,8 @@ func (e *editor) addVersion(target *resolvedPath, path string, root *protocol.Ro
 // templates, unless it is nil, has the attributes for each name of target, or nil for the defaults.
 func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileInfo) error {
 	existingCount := len(target.ancestors)
-	e.touchParent(&resolvedPath{names: target.names[:existingCount], ancestors: target.ancestors})
+	e.parentOwnership = e.touchOwningDirectory(
+		(&resolvedPath{names: target.names[:existingCount], ancestors: target.ancestors}).getParent().getEntryKey())
 	var createdSizes []uint64
 	for index := existingCount - 1; index < len(target.names)-1; index++ {
 		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
@@ -116,6 +120,7 @@ func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileI
 			template = templates[index]
 		}
 		directory := e.newInode(template)
+		directory.Ownership = cmp.Or(directory.Ownership, e.parentOwnership)
 		e.budget.chargeAttributes(directory)
 		createdSizes = append(createdSizes, measureMetadata(directory))
 		e.linkEntry(location, directory)
@@ -185,6 +190,7 @@ func (e *editor) changeAttributes(file *protocol.FileInfo, changes *protocol.Att
 	if changes.Mode != nil {
 		file.Mode = *changes.Mode
 	}
+	e.changeOwnership(file, changes.Ownership)
 	if changes.ModifiedTime != nil {
 		file.ModifiedTime = *changes.ModifiedTime
 	}

@@ -129,7 +129,7 @@ func (h history) describeVersion(newest *protocol.FileInfo, version uint64, row 
 	return &protocol.FileInfo{
 		Inode: newest.Inode, Mode: newest.Mode, Owner: newest.Owner, ExtendedAttributes: newest.ExtendedAttributes,
 		Version: version, Root: getRoot(h.reader, row.Family, version), Author: row.Author,
-		ModifiedTime: row.ModifiedTime, CommitTime: row.CommitTime, ChangedTime: row.CommitTime,
+		ModifiedTime: row.ModifiedTime, CommitTime: row.CommitTime, ChangedTime: row.CommitTime, Ownership: newest.Ownership,
 	}
 }
 

@@ -151,7 +151,7 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		if err := target.checkPrecondition(precondition); err != nil || target.file.GetType() == directoryType {
 			return err
 		}
-		return e.replaceEntry(target, e.newInode(defaultDirectory))
+		return e.createEntry(target, defaultDirectory)
 	case *protocol.Operation_MakeSymlink:
 		if err := target.checkPrecondition(precondition); err != nil {
 			return err
@@ -219,7 +219,7 @@ func (e *editor) closesTransaction(transaction uint64) bool {
 // writeContent gives target the content of source. An existing file keeps its inode, history and attributes.
 func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo, sharedBytes uint64) error {
 	if !areFiles(source, target.file) {
-		return e.replaceEntry(target, e.newInode(source))
+		return e.createEntry(target, source)
 	}
 	e.addVersion(target, target.String(), source.Root, sharedBytes)
 	target.file.IsContended = source.IsContended
@@ -256,7 +256,7 @@ func (e *editor) renameEntry(
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
 		e.addVersion(target, target.String(), moved.Root, 0)
-		target.file.Mode = moved.Mode
+		target.file.Mode, target.file.Ownership = moved.Mode, cmp.Or(moved.Ownership, target.file.Ownership)
 		target.file.ModifiedTime = moved.ModifiedTime
 		e.setExtendedAttributes(target.file, moved.ExtendedAttributes)
 		e.setIdentity(target.file, moved.ResolveIdentity())

@@ -36,6 +36,7 @@ func (e *editor) touchDirectory(key state.Key) {
 	if e.level >= feature.Level2 && !isTouched {
 		e.touchedKeys = [...]state.Key{bytes.Clone(key), e.touchedKeys[0]}
 		directory := entries.Get(e.tx, key)
+		e.touchedOwnerships = [...]*protocol.Ownership{directory.Ownership, e.touchedOwnerships[0]}
 		previousChangedTime, previousModifiedTime := directory.ChangedTime, directory.ModifiedTime
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime

@@ -283,6 +283,8 @@ func describeDifference(kind protocol.Difference_Kind, entry diffEntry) *protoco
 func compareEntries(old, current diffEntry) *protocol.Difference {
 	left, right := old.file, current.file
 	hasSameAttributes := left.Mode == right.Mode && left.SymlinkTarget == right.SymlinkTarget &&
+		left.Ownership.GetUserId() == right.Ownership.GetUserId() &&
+		left.Ownership.GetGroupId() == right.Ownership.GetGroupId() &&
 		slices.EqualFunc(left.ExtendedAttributes, right.ExtendedAttributes, func(a, b *protocol.ExtendedAttribute) bool {
 			return proto.Equal(a, b)
 		})

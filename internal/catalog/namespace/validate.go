@@ -71,6 +71,9 @@ func validateAttributes(changes *protocol.AttributeChanges) error {
 	if mode := changes.GetMode(); mode&^modeMask != 0 {
 		return errcode.InvalidArgument.Errorf("mode %#o has bits outside %#o", mode, modeMask)
 	}
+	if err := validateOwnership(changes.GetOwnership()); err != nil {
+		return err
+	}
 	for _, attribute := range changes.GetSetExtendedAttributes() {
 		if err := validateText("extended attribute name", attribute.Name, limits.MaxExtendedAttributeNameLength); err != nil {
 			return err

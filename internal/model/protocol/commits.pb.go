@@ -83,8 +83,10 @@ type AttributeChanges struct {
 	ModifiedTime             *int64                 `protobuf:"varint,2,opt,name=modified_time,json=modifiedTime,proto3,oneof" json:"modified_time,omitempty"`
 	SetExtendedAttributes    []*ExtendedAttribute   `protobuf:"bytes,3,rep,name=set_extended_attributes,json=setExtendedAttributes,proto3" json:"set_extended_attributes,omitempty"`
 	RemoveExtendedAttributes []string               `protobuf:"bytes,4,rep,name=remove_extended_attributes,json=removeExtendedAttributes,proto3" json:"remove_extended_attributes,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// It has no effect below feature level 3.
+	Ownership     *Ownership `protobuf:"bytes,40,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AttributeChanges) Reset() {
@@ -141,6 +143,13 @@ func (x *AttributeChanges) GetSetExtendedAttributes() []*ExtendedAttribute {
 func (x *AttributeChanges) GetRemoveExtendedAttributes() []string {
 	if x != nil {
 		return x.RemoveExtendedAttributes
+	}
+	return nil
+}
+
+func (x *AttributeChanges) GetOwnership() *Ownership {
+	if x != nil {
+		return x.Ownership
 	}
 	return nil
 }
@@ -1245,12 +1254,13 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\x1a)internal/model/protocol/mount_cache.proto\">\n" +
 	"\fPrecondition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x83\x02\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"\xb6\x02\n" +
 	"\x10AttributeChanges\x12\x17\n" +
 	"\x04mode\x18\x01 \x01(\rH\x00R\x04mode\x88\x01\x01\x12(\n" +
 	"\rmodified_time\x18\x02 \x01(\x03H\x01R\fmodifiedTime\x88\x01\x01\x12S\n" +
 	"\x17set_extended_attributes\x18\x03 \x03(\v2\x1b.cowstore.ExtendedAttributeR\x15setExtendedAttributes\x12<\n" +
-	"\x1aremove_extended_attributes\x18\x04 \x03(\tR\x18removeExtendedAttributesB\a\n" +
+	"\x1aremove_extended_attributes\x18\x04 \x03(\tR\x18removeExtendedAttributes\x121\n" +
+	"\townership\x18( \x01(\v2\x13.cowstore.OwnershipR\townershipB\a\n" +
 	"\x05_modeB\x10\n" +
 	"\x0e_modified_time\"\xb0\x04\n" +
 	"\tOperation\x12\x12\n" +
@@ -1371,47 +1381,49 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*CloneDirectoryRequest)(nil),     // 14: cowstore.CloneDirectoryRequest
 	(*ResolveTransactionRequest)(nil), // 15: cowstore.ResolveTransactionRequest
 	(*ExtendedAttribute)(nil),         // 16: cowstore.ExtendedAttribute
-	(*Empty)(nil),                     // 17: cowstore.Empty
-	(*Root)(nil),                      // 18: cowstore.Root
-	(*LockSet)(nil),                   // 19: cowstore.LockSet
-	(*DirectoryName)(nil),             // 20: cowstore.DirectoryName
-	(*TreeNode)(nil),                  // 21: cowstore.TreeNode
-	(*Error)(nil),                     // 22: cowstore.Error
-	(*FileInfo)(nil),                  // 23: cowstore.FileInfo
-	(*CacheUpdate)(nil),               // 24: cowstore.CacheUpdate
-	(*View)(nil),                      // 25: cowstore.View
+	(*Ownership)(nil),                 // 17: cowstore.Ownership
+	(*Empty)(nil),                     // 18: cowstore.Empty
+	(*Root)(nil),                      // 19: cowstore.Root
+	(*LockSet)(nil),                   // 20: cowstore.LockSet
+	(*DirectoryName)(nil),             // 21: cowstore.DirectoryName
+	(*TreeNode)(nil),                  // 22: cowstore.TreeNode
+	(*Error)(nil),                     // 23: cowstore.Error
+	(*FileInfo)(nil),                  // 24: cowstore.FileInfo
+	(*CacheUpdate)(nil),               // 25: cowstore.CacheUpdate
+	(*View)(nil),                      // 26: cowstore.View
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
-	0,  // 1: cowstore.Operation.precondition:type_name -> cowstore.Precondition
-	1,  // 2: cowstore.Operation.attributes:type_name -> cowstore.AttributeChanges
-	3,  // 3: cowstore.Operation.write:type_name -> cowstore.WriteFile
-	4,  // 4: cowstore.Operation.clone:type_name -> cowstore.CloneFile
-	5,  // 5: cowstore.Operation.remove:type_name -> cowstore.Remove
-	6,  // 6: cowstore.Operation.rename:type_name -> cowstore.Rename
-	17, // 7: cowstore.Operation.make_directory:type_name -> cowstore.Empty
-	7,  // 8: cowstore.Operation.make_symlink:type_name -> cowstore.MakeSymlink
-	17, // 9: cowstore.Operation.set_attributes:type_name -> cowstore.Empty
-	8,  // 10: cowstore.Operation.restore:type_name -> cowstore.Restore
-	18, // 11: cowstore.WriteFile.root:type_name -> cowstore.Root
-	19, // 12: cowstore.Attempt.locks:type_name -> cowstore.LockSet
-	9,  // 13: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
-	2,  // 14: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
-	20, // 15: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
-	21, // 16: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
-	22, // 17: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	23, // 18: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	23, // 19: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	24, // 20: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
-	9,  // 21: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 22: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 23: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	25, // 24: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 1: cowstore.AttributeChanges.ownership:type_name -> cowstore.Ownership
+	0,  // 2: cowstore.Operation.precondition:type_name -> cowstore.Precondition
+	1,  // 3: cowstore.Operation.attributes:type_name -> cowstore.AttributeChanges
+	3,  // 4: cowstore.Operation.write:type_name -> cowstore.WriteFile
+	4,  // 5: cowstore.Operation.clone:type_name -> cowstore.CloneFile
+	5,  // 6: cowstore.Operation.remove:type_name -> cowstore.Remove
+	6,  // 7: cowstore.Operation.rename:type_name -> cowstore.Rename
+	18, // 8: cowstore.Operation.make_directory:type_name -> cowstore.Empty
+	7,  // 9: cowstore.Operation.make_symlink:type_name -> cowstore.MakeSymlink
+	18, // 10: cowstore.Operation.set_attributes:type_name -> cowstore.Empty
+	8,  // 11: cowstore.Operation.restore:type_name -> cowstore.Restore
+	19, // 12: cowstore.WriteFile.root:type_name -> cowstore.Root
+	20, // 13: cowstore.Attempt.locks:type_name -> cowstore.LockSet
+	9,  // 14: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
+	2,  // 15: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
+	21, // 16: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	22, // 17: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
+	23, // 18: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	24, // 19: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	24, // 20: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	25, // 21: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
+	9,  // 22: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 23: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	9,  // 24: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	26, // 25: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }

@@ -105,8 +105,10 @@ type FileInfo struct {
 	StartRevision uint64 `protobuf:"varint,18,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	// Set by ListDirectory without includes_deleted, if the entry has any.
 	OmitsExtendedAttributes bool `protobuf:"varint,24,opt,name=omits_extended_attributes,json=omitsExtendedAttributes,proto3" json:"omits_extended_attributes,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// From feature level 3 on. Absent if neither the entry nor its directory had one at its creation.
+	Ownership     *Ownership `protobuf:"bytes,40,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileInfo) Reset() {
@@ -272,6 +274,66 @@ func (x *FileInfo) GetOmitsExtendedAttributes() bool {
 	return false
 }
 
+func (x *FileInfo) GetOwnership() *Ownership {
+	if x != nil {
+		return x.Ownership
+	}
+	return nil
+}
+
+// Ownership holds the Unix IDs that a mount with --allow-other shows. The catalog does not enforce them.
+type Ownership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UserId        *uint32                `protobuf:"varint,1,opt,name=user_id,json=userId,proto3,oneof" json:"user_id,omitempty"`
+	GroupId       *uint32                `protobuf:"varint,2,opt,name=group_id,json=groupId,proto3,oneof" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ownership) Reset() {
+	*x = Ownership{}
+	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ownership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ownership) ProtoMessage() {}
+
+func (x *Ownership) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ownership.ProtoReflect.Descriptor instead.
+func (*Ownership) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Ownership) GetUserId() uint32 {
+	if x != nil && x.UserId != nil {
+		return *x.UserId
+	}
+	return 0
+}
+
+func (x *Ownership) GetGroupId() uint32 {
+	if x != nil && x.GroupId != nil {
+		return *x.GroupId
+	}
+	return 0
+}
+
 // WriteAccess anticipates the checks of a commit to one path.
 type WriteAccess struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -288,7 +350,7 @@ type WriteAccess struct {
 
 func (x *WriteAccess) Reset() {
 	*x = WriteAccess{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -300,7 +362,7 @@ func (x *WriteAccess) String() string {
 func (*WriteAccess) ProtoMessage() {}
 
 func (x *WriteAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -313,7 +375,7 @@ func (x *WriteAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteAccess.ProtoReflect.Descriptor instead.
 func (*WriteAccess) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{1}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *WriteAccess) GetIsDenied() bool {
@@ -354,7 +416,7 @@ type ExtendedAttribute struct {
 
 func (x *ExtendedAttribute) Reset() {
 	*x = ExtendedAttribute{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +428,7 @@ func (x *ExtendedAttribute) String() string {
 func (*ExtendedAttribute) ProtoMessage() {}
 
 func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +441,7 @@ func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
 func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExtendedAttribute) GetName() string {
@@ -410,7 +472,7 @@ type View struct {
 
 func (x *View) Reset() {
 	*x = View{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -422,7 +484,7 @@ func (x *View) String() string {
 func (*View) ProtoMessage() {}
 
 func (x *View) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -435,7 +497,7 @@ func (x *View) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use View.ProtoReflect.Descriptor instead.
 func (*View) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *View) GetRevision() uint64 {
@@ -478,7 +540,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -490,7 +552,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -503,7 +565,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LookupRequest) GetPath() string {
@@ -564,7 +626,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -576,7 +638,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -589,7 +651,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LookupResponse) GetFile() *FileInfo {
@@ -640,7 +702,7 @@ type RenameRecord struct {
 
 func (x *RenameRecord) Reset() {
 	*x = RenameRecord{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +714,7 @@ func (x *RenameRecord) String() string {
 func (*RenameRecord) ProtoMessage() {}
 
 func (x *RenameRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +727,7 @@ func (x *RenameRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenameRecord.ProtoReflect.Descriptor instead.
 func (*RenameRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RenameRecord) GetRevision() uint64 {
@@ -705,7 +767,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +779,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +792,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -793,7 +855,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +867,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +880,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListResponse) GetFiles() []*FileInfo {
@@ -853,7 +915,7 @@ type WaitForTurnRequest struct {
 
 func (x *WaitForTurnRequest) Reset() {
 	*x = WaitForTurnRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +927,7 @@ func (x *WaitForTurnRequest) String() string {
 func (*WaitForTurnRequest) ProtoMessage() {}
 
 func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +940,7 @@ func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitForTurnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WaitForTurnRequest) GetPath() string {
@@ -928,7 +990,7 @@ type TreeNode struct {
 
 func (x *TreeNode) Reset() {
 	*x = TreeNode{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1002,7 @@ func (x *TreeNode) String() string {
 func (*TreeNode) ProtoMessage() {}
 
 func (x *TreeNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1015,7 @@ func (x *TreeNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TreeNode.ProtoReflect.Descriptor instead.
 func (*TreeNode) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *TreeNode) GetFamily() uint64 {
@@ -981,7 +1043,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xb5\x05\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xe8\x05\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -1004,7 +1066,14 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
 	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12%\n" +
 	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12:\n" +
-	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\"\xbf\x01\n" +
+	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\x121\n" +
+	"\townership\x18( \x01(\v2\x13.cowstore.OwnershipR\townership\"b\n" +
+	"\tOwnership\x12\x1c\n" +
+	"\auser_id\x18\x01 \x01(\rH\x00R\x06userId\x88\x01\x01\x12\x1e\n" +
+	"\bgroup_id\x18\x02 \x01(\rH\x01R\agroupId\x88\x01\x01B\n" +
+	"\n" +
+	"\b_user_idB\v\n" +
+	"\t_group_id\"\xbf\x01\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01\x12*\n" +
@@ -1080,39 +1149,41 @@ func file_internal_model_protocol_files_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_model_protocol_files_proto_goTypes = []any{
 	(FileType)(0),              // 0: cowstore.FileType
 	(*FileInfo)(nil),           // 1: cowstore.FileInfo
-	(*WriteAccess)(nil),        // 2: cowstore.WriteAccess
-	(*ExtendedAttribute)(nil),  // 3: cowstore.ExtendedAttribute
-	(*View)(nil),               // 4: cowstore.View
-	(*LookupRequest)(nil),      // 5: cowstore.LookupRequest
-	(*LookupResponse)(nil),     // 6: cowstore.LookupResponse
-	(*RenameRecord)(nil),       // 7: cowstore.RenameRecord
-	(*ListRequest)(nil),        // 8: cowstore.ListRequest
-	(*ListResponse)(nil),       // 9: cowstore.ListResponse
-	(*WaitForTurnRequest)(nil), // 10: cowstore.WaitForTurnRequest
-	(*TreeNode)(nil),           // 11: cowstore.TreeNode
-	(*Root)(nil),               // 12: cowstore.Root
+	(*Ownership)(nil),          // 2: cowstore.Ownership
+	(*WriteAccess)(nil),        // 3: cowstore.WriteAccess
+	(*ExtendedAttribute)(nil),  // 4: cowstore.ExtendedAttribute
+	(*View)(nil),               // 5: cowstore.View
+	(*LookupRequest)(nil),      // 6: cowstore.LookupRequest
+	(*LookupResponse)(nil),     // 7: cowstore.LookupResponse
+	(*RenameRecord)(nil),       // 8: cowstore.RenameRecord
+	(*ListRequest)(nil),        // 9: cowstore.ListRequest
+	(*ListResponse)(nil),       // 10: cowstore.ListResponse
+	(*WaitForTurnRequest)(nil), // 11: cowstore.WaitForTurnRequest
+	(*TreeNode)(nil),           // 12: cowstore.TreeNode
+	(*Root)(nil),               // 13: cowstore.Root
 }
 var file_internal_model_protocol_files_proto_depIdxs = []int32{
 	0,  // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
-	12, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
-	3,  // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
-	2,  // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
-	1,  // 4: cowstore.LookupRequest.moved_file:type_name -> cowstore.FileInfo
-	4,  // 5: cowstore.LookupRequest.view:type_name -> cowstore.View
-	1,  // 6: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
-	7,  // 7: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
-	11, // 8: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
-	4,  // 9: cowstore.ListRequest.view:type_name -> cowstore.View
-	1,  // 10: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	13, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
+	4,  // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
+	3,  // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
+	2,  // 4: cowstore.FileInfo.ownership:type_name -> cowstore.Ownership
+	1,  // 5: cowstore.LookupRequest.moved_file:type_name -> cowstore.FileInfo
+	5,  // 6: cowstore.LookupRequest.view:type_name -> cowstore.View
+	1,  // 7: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
+	8,  // 8: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
+	12, // 9: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
+	5,  // 10: cowstore.ListRequest.view:type_name -> cowstore.View
+	1,  // 11: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
@@ -1122,13 +1193,14 @@ func file_internal_model_protocol_files_proto_init() {
 	}
 	file_internal_model_protocol_common_proto_init()
 	file_internal_model_protocol_files_proto_msgTypes[1].OneofWrappers = []any{}
+	file_internal_model_protocol_files_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_files_proto_rawDesc), len(file_internal_model_protocol_files_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

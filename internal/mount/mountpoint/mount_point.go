@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/mount/process"
@@ -18,6 +19,9 @@ import (
 
 // ReadOnlyFlag is the element of fuse.MountOptions.Options that makes a mount read-only.
 const ReadOnlyFlag = "ro"
+
+// SharedFlags are the elements of fuse.MountOptions.Options that admit all users, and make the kernel check them.
+var SharedFlags = []string{"allow_other", "default_permissions"}
 
 var errMountInProgress = errors.New("another process is mounting it")
 
@@ -52,8 +56,11 @@ func Attach(
 	defer reservation.Close()
 	server, err := fuse.NewServer(handlers, directory, options)
 	if err != nil {
-		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
-			directory, strings.TrimSpace(err.Error()))
+		requirements := "fusermount3 (package fuse3) and access to /dev/fuse"
+		if slices.Contains(options.Options, SharedFlags[0]) && os.Getuid() != 0 {
+			requirements += ", and for --allow-other root or user_allow_other in /etc/fuse.conf"
+		}
+		return nil, fmt.Errorf("mount %q, which requires %s: %s", directory, requirements, strings.TrimSpace(err.Error()))
 	}
 	logHiddenEntries(logger, reservation)
 	return server, nil

@@ -92,8 +92,13 @@ func mountBeneath(directory string, device int, options *fuse.MountOptions) erro
 	attributes := unix.MOUNT_ATTR_NOSUID | unix.MOUNT_ATTR_NODEV | unix.MOUNT_ATTR_NOATIME
 	if slices.Contains(options.Options, ReadOnlyFlag) {
 		attributes |= unix.MOUNT_ATTR_RDONLY
-		if err := unix.FsconfigSetFlag(configuration, ReadOnlyFlag); err != nil {
-			return os.NewSyscallError("fsconfig", err)
+	}
+	for _, flag := range append([]string{ReadOnlyFlag}, SharedFlags...) {
+		if !slices.Contains(options.Options, flag) {
+			continue
+		}
+		if err := unix.FsconfigSetFlag(configuration, flag); err != nil {
+			return fmt.Errorf("fsconfig %s: %w", flag, err)
 		}
 	}
 	if err := unix.FsconfigCreate(configuration); err != nil {

@@ -18,6 +18,7 @@ type journalHeader struct {
 	Path      string            `json:"path"`
 	Mode      os.FileMode       `json:"mode"`
 	Base      cowstore.FileInfo `json:"base"`
+	cowstore.Ownership
 }
 
 // journalRecord is one line of a spool's journal.

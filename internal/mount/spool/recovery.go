@@ -126,12 +126,12 @@ func (c *spoolContent) writeFile(
 	ctx context.Context, transaction *cowstore.Transaction, filePath string, data io.ReaderAt,
 ) (err error) {
 	var file *cowstore.File
-	ranges, mode := c.ranges, cowstore.WithMode(c.Mode)
+	ranges, mode, ownership := c.ranges, cowstore.WithMode(c.Mode), cowstore.WithOwnership(c.Ownership)
 	if c.baseSize > 0 {
-		file, err = transaction.Clone(ctx, c.Base.Path, filePath, cowstore.SourceVersion(c.Base.Version), mode)
+		file, err = transaction.Clone(ctx, c.Base.Path, filePath, cowstore.SourceVersion(c.Base.Version), mode, ownership)
 	} else {
 		ranges = []cowstore.Range{{Length: c.size}}
-		file, err = transaction.Create(ctx, filePath, mode)
+		file, err = transaction.Create(ctx, filePath, mode, ownership)
 	}
 	if err == nil {
 		err = errors.Join(file.Truncate(c.baseSize), file.Truncate(c.size))

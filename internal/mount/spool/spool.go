@@ -67,7 +67,7 @@ type Spool struct {
 
 // NewSpool returns a spool with the content of base. It creates no file before the first write.
 func (d *Directory) NewSpool(base cowstore.FileInfo) Spool {
-	s := Spool{directory: d, header: journalHeader{ClusterID: d.clusterID, Mode: base.Mode}}
+	s := Spool{directory: d, header: journalHeader{ClusterID: d.clusterID, Mode: base.Mode, Ownership: base.Ownership}}
 	s.ReplaceBase(base, base.Size)
 	if d.path == "" {
 		s.failure = errSpoolDisabled

@@ -24,7 +24,7 @@ func TestRenewalKeepsAWorkingConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	issue := func(Client) (auth.KeyPair, error) { return issued, nil }
 	target, link := filepath.Join(t.TempDir(), "alice.toml"), filepath.Join(t.TempDir(), "link.toml")
-	require.NoError(t, Save(target, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+	require.NoError(t, Save(target, Client{FormatVersion, []string{"127.0.0.1:1"}, "", Credentials{
 		ClusterID: "test", Name: "alice", Role: "user", CA: authority.Certificate, Key: "previous",
 	}}))
 	// Only root can give a file to another user.
@@ -57,7 +57,7 @@ func TestClientPresentsTheRenewedCertificateOfItsOwnNameOnly(t *testing.T) {
 	saveCertificate := func(name string) [][]byte {
 		issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: name})
 		require.NoError(t, err)
-		require.NoError(t, Update(path, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+		require.NoError(t, Update(path, Client{FormatVersion, []string{"127.0.0.1:1"}, "", Credentials{
 			ClusterID: "test", Name: name, Role: "user", CA: authority.Certificate,
 			Certificate: issued.Certificate, Key: issued.Key,
 		}}))
@@ -88,7 +88,7 @@ func saveClientOfCluster(t *testing.T, path, clusterID string) {
 	require.NoError(t, err)
 	issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: "alice"})
 	require.NoError(t, err)
-	require.NoError(t, Save(path, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+	require.NoError(t, Save(path, Client{FormatVersion, []string{"127.0.0.1:1"}, "", Credentials{
 		ClusterID: clusterID, Name: "alice", Role: "user", CA: authority.Certificate,
 		Certificate: issued.Certificate, Key: issued.Key,
 	}}))

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"path"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -15,7 +16,17 @@ type Client struct {
 	FormatVersion int `toml:"format_version"`
 	// Catalogs are the HOST:PORT addresses of the catalog replicas.
 	Catalogs []string `toml:"catalogs"`
+	// MountPoint is where the studio's machines mount the store's root.
+	MountPoint string `toml:"mount_point,omitempty"`
 	Credentials
+}
+
+// GetMountPoint returns MountPoint in its canonical form, or "".
+func (c Client) GetMountPoint() string {
+	if c.MountPoint == "" {
+		return ""
+	}
+	return path.Clean(c.MountPoint)
 }
 
 // LoadClient reads a user's configuration file.
@@ -35,6 +46,8 @@ func (c Client) Validate() error {
 		return newMissingKeyError("cluster_id")
 	case c.Name == "":
 		return newMissingKeyError("name")
+	case c.MountPoint != "" && !path.IsAbs(c.MountPoint):
+		return fmt.Errorf("mount_point=%q is not an absolute path", c.MountPoint)
 	}
 	for _, address := range c.Catalogs {
 		if err := ValidateAddress("catalogs", address); err != nil {
