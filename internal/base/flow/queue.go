@@ -51,6 +51,9 @@ type Options struct {
 	// TargetDelay is the wait of a user's oldest request from which the newest goes first, and MaxDelay the wait after
 	// which a request is shed. If MaxDelay is 0, each user's requests stay in order, and only MaxWaitingCost sheds any.
 	TargetDelay, MaxDelay time.Duration
+	// OverloadDelay, if not 0, replaces MaxDelay for new requests while the queue is shedding them. A long MaxDelay rides
+	// out a stall, but under a lasting overload its late refusals make all callers pause and resume together.
+	OverloadDelay time.Duration
 }
 
 // Request describes work for a Queue.
@@ -237,7 +240,11 @@ func (q *Queue) computeTimeout(waiting *waiter) time.Duration {
 	case q.statistics.Capacity <= 0:
 		return q.options.MaxDelay
 	}
-	return max(max(waiting.arrivalTime, q.resumeTime)+q.options.MaxDelay-q.scheduler.Now(), 0)
+	now, maxDelay := q.scheduler.Now(), q.options.MaxDelay
+	if q.options.OverloadDelay > 0 && now < q.sheddingEnd && waiting.ticket.request.Priority == PriorityNormal {
+		maxDelay = q.options.OverloadDelay
+	}
+	return max(max(waiting.arrivalTime, q.resumeTime)+maxDelay-now, 0)
 }
 
 func (q *Queue) shedWaiter(waiting *waiter) {

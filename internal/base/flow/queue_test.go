@@ -79,6 +79,24 @@ func (w *workload) startRequest(t *testing.T, label string, request Request) {
 }
 
 // The capacity is 10,000 requests a second, and four times that is offered for one second.
+func TestLastingOverloadShedsAfterOverloadDelay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := New(sched.System, Options{
+			Capacity: 1, MaxWaitingCost: 10, MaxDelay: time.Second, OverloadDelay: 50 * time.Millisecond,
+		})
+		defer queue.TryAcquire(Request{}).Release()
+		for _, step := range []struct{ pause, expectedDelay time.Duration }{
+			{0, time.Second}, {0, 50 * time.Millisecond}, {minCalmTime, time.Second},
+		} {
+			time.Sleep(step.pause)
+			start := time.Now()
+			_, err := queue.Acquire(t.Context(), Request{})
+			require.ErrorIs(t, err, errcode.Overloaded)
+			require.Equal(t, step.expectedDelay, time.Since(start))
+		}
+	})
+}
+
 func TestOverloadKeepsThroughputAndLatency(t *testing.T) {
 	runWorkload(t, testOptions, func(t *testing.T, w *workload) {
 		for range 40_000 {

@@ -6,6 +6,7 @@ package retry
 import (
 	"context"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -32,6 +33,11 @@ const (
 // the server's RetryDelay, and at least minQuietTime.
 const quietFactor, minQuietTime = 2, 50 * time.Millisecond
 
+// Shed operations resume one at a time, at first a RetryDelay/resumeDivisor apart. Each shortens that interval by
+// 1/accelerationDivisor, and each refusal doubles it, up to maxResumeInterval. Tokens cannot pace them: the success of
+// an operation's lookup says nothing about its later requests.
+const resumeDivisor, accelerationDivisor, maxResumeInterval = 4, 16, 500 * time.Millisecond
+
 // probeBackoff paces the retries that an exhausted Budget still allows. A retry that succeeds restarts it.
 var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Second, Factor: 1.25}
 
@@ -44,7 +50,8 @@ type Budget struct {
 
 	mutex  sync.Mutex
 	tokens Cost
-	// waiters is sorted by retryCount: the retries of a call that keeps failing are the least likely to succeed.
+	// waiters is sorted by retryCount: the retries of a call that keeps failing are the least likely to succeed. Those
+	// that resume an operation come last.
 	waiters []*waiter
 	// probeCount is the number of probes since a retry last succeeded.
 	probeCount    int
@@ -53,6 +60,9 @@ type Budget struct {
 	holdoffEnd time.Duration
 	// Operations that were shed wait until resumeTime, which is quietTime after the last new one was.
 	resumeTime, quietTime time.Duration
+	// isSlowed means that resumeInterval has doubled since the last resumption.
+	isSlowed       bool
+	resumeInterval time.Duration
 }
 
 // waiter is a retry that waits for RetryCost. Only the first one takes tokens, and has a timer for the next probe.
@@ -60,7 +70,9 @@ type waiter struct {
 	retryCount int
 	// reserve is the number of tokens that it must leave.
 	reserve Cost
-	wakeup  sched.Signal
+	// isResumption means that it begins an operation that was shed.
+	isResumption bool
+	wakeup       sched.Signal
 }
 
 // NewBudget returns a full Budget.
@@ -108,8 +120,8 @@ func (b *Budget) takeTokensAbove(cost, reserve Cost) bool {
 }
 
 // waitForTokens reports whether it has taken RetryCost or a probe before deadline and the end of ctx.
-func (b *Budget) waitForTokens(ctx context.Context, retryCount int, reserve Cost, deadline time.Duration) bool {
-	own := &waiter{retryCount: retryCount, reserve: reserve, wakeup: sched.NewSignal()}
+func (b *Budget) waitForTokens(ctx context.Context, own *waiter, deadline time.Duration) bool {
+	own.wakeup = sched.NewSignal()
 	b.addWaiter(own)
 	defer b.removeWaiter(own)
 	for now := b.scheduler.Now(); ctx.Err() == nil && now < deadline; now = b.scheduler.Now() {
@@ -127,6 +139,10 @@ func (b *Budget) payForRetry(own *waiter, now, deadline time.Duration) (isPaid b
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch {
+	case own.isResumption && b.waiters[0] != own:
+		return false, deadline
+	case own.isResumption && now < b.resumeTime:
+		return false, min(b.resumeTime, deadline)
 	case b.tokens >= own.reserve+RetryCost*Cost(slices.Index(b.waiters, own)+1):
 		b.tokens -= RetryCost
 	case b.waiters[0] != own:
@@ -137,14 +153,23 @@ func (b *Budget) payForRetry(own *waiter, now, deadline time.Duration) (isPaid b
 		b.nextProbeTime = now + probeBackoff.DrawDelay(b.scheduler, b.probeCount)
 		b.probeCount++
 	}
+	if own.isResumption {
+		b.resumeTime, b.isSlowed = now+b.resumeInterval, false
+		b.resumeInterval -= b.resumeInterval / accelerationDivisor
+	}
 	return true, now
 }
 
 func (b *Budget) addWaiter(added *waiter) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	index, _ := slices.BinarySearchFunc(b.waiters, added.retryCount+1,
-		func(other *waiter, retryCount int) int { return other.retryCount - retryCount })
+	index := sort.Search(len(b.waiters), func(i int) bool {
+		other := b.waiters[i]
+		if other.isResumption != added.isResumption {
+			return other.isResumption
+		}
+		return other.retryCount > added.retryCount
+	})
 	b.waiters = slices.Insert(b.waiters, index, added)
 }
 
@@ -178,14 +203,18 @@ func (b *Budget) recordShedding(now, retryDelay time.Duration, beginsOperation b
 	}
 }
 
+// slowResumption follows each refusal by a server.
+func (b *Budget) slowResumption(retryDelay time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if !b.isSlowed {
+		b.resumeInterval, b.isSlowed = 2*b.resumeInterval, true
+	}
+	b.resumeInterval = min(max(b.resumeInterval, retryDelay/resumeDivisor), maxResumeInterval)
+}
+
 func (b *Budget) isHeldOff() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.scheduler.Now() < b.holdoffEnd
-}
-
-func (b *Budget) getResumeTime() time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.resumeTime
 }

@@ -14,7 +14,7 @@ var (
 	overloadBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Limit: 2 * time.Second}
 )
 
-const promotionInterval = 8
+const promotionInterval, minTryTime = 8, 500 * time.Millisecond
 
 // Call is the state of one request with its retries. It is not safe for concurrent use. Each Wait method reports
 // whether the request may be sent, and returns false once ctx has ended, the scheduler has reached deadline,
@@ -60,9 +60,15 @@ func (c *Call) WaitForAdmission(ctx context.Context, deadline time.Duration) boo
 
 // WaitForFailover precedes a retry that needs no backoff, because it goes to a server that the request has not tried.
 func (c *Call) WaitForFailover(ctx context.Context, deadline time.Duration) bool {
+	return c.waitForTokens(ctx, deadline, false)
+}
+
+func (c *Call) waitForTokens(ctx context.Context, deadline time.Duration, isResumption bool) bool {
 	c.retryCount++
 	c.isCharged = true
-	return c.budget.waitForTokens(ctx, c.retryCount, failoverReserve*Cost(min(c.backoffCount, 1)), deadline)
+	return c.budget.waitForTokens(ctx, &waiter{
+		retryCount: c.retryCount, reserve: failoverReserve * Cost(min(c.backoffCount, 1)), isResumption: isResumption,
+	}, deadline)
 }
 
 // WaitForRetry precedes any other retry, after a try that has failed with cause.
@@ -89,6 +95,9 @@ func (c *Call) waitAfterRefusal(ctx context.Context, deadline time.Duration, cau
 	if refusal, ok := errors.AsType[*errcode.Error](cause); ok {
 		retryDelay = refusal.RetryDelay
 	}
+	if retryDelay > 0 {
+		budget.slowResumption(retryDelay)
+	}
 	if c.wasShed = true; isNew {
 		// A server sheds retries first, so only the refusal of a new request shows that it has no room for new ones.
 		budget.recordShedding(now, retryDelay, c.beginsOperation)
@@ -99,9 +108,12 @@ func (c *Call) waitAfterRefusal(ctx context.Context, deadline time.Duration, cau
 		defer endWait()
 	}
 	c.sleepUntil(ctx, min(c.drawBackoffEnd(overloadBackoff)+retryDelay, deadline))
-	for c.beginsOperation && c.sleepUntil(ctx, min(budget.getResumeTime(), deadline)) {
+	// A try just before the deadline would turn the refusal into a timeout.
+	if c.waitForTokens(ctx, deadline-min(minTryTime, (deadline-now)/8), c.beginsOperation) {
+		return true
 	}
-	return c.WaitForFailover(ctx, deadline)
+	c.sleepUntil(ctx, deadline)
+	return false
 }
 
 func (c *Call) drawBackoffEnd(backoff sched.Backoff) time.Duration {
@@ -109,10 +121,10 @@ func (c *Call) drawBackoffEnd(backoff sched.Backoff) time.Duration {
 	return c.budget.scheduler.Now() + backoff.DrawDelay(c.budget.scheduler, c.backoffCount-1)
 }
 
-// sleepUntil returns false if end had passed already, or ctx has ended.
-func (c *Call) sleepUntil(ctx context.Context, end time.Duration) bool {
-	remaining := end - c.budget.scheduler.Now()
-	return remaining > 0 && sched.Sleep(ctx, c.budget.scheduler, remaining) == nil
+func (c *Call) sleepUntil(ctx context.Context, end time.Duration) {
+	if remaining := end - c.budget.scheduler.Now(); remaining > 0 {
+		c.budget.scheduler.Wait(ctx, nil, remaining)
+	}
 }
 
 // IsDemoted reports whether the next try goes behind new requests, unless it is a later step of a prompt operation.

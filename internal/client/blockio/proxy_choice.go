@@ -159,14 +159,14 @@ func (c *Client) tryProxy(
 }
 
 // retryThroughProxy repeats try until it succeeds, the next try is to go directly, or deadline has passed. It returns
-// the last error.
+// errNoProxy in the second case, and the last error in the third.
 func (c *Client) retryThroughProxy(
 	ctx context.Context, call *retry.Call, tries *proxyTries, getDeadline func() time.Duration, try func() error,
 ) error {
-	err := errNoProxy
 	for c.takeProxyTurn(tries) {
 		sentAt := c.scheduler.Now()
-		if err = try(); err == nil {
+		err := try()
+		if err == nil {
 			c.chooser.bypassCount.Store(0)
 			call.RecordSuccess()
 			return nil
@@ -178,8 +178,8 @@ func (c *Client) retryThroughProxy(
 			call.RecordSuccess()
 		}
 		if !call.WaitForRetry(ctx, getDeadline(), err) {
-			break
+			return err
 		}
 	}
-	return err
+	return errNoProxy
 }

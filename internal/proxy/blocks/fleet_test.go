@@ -2,7 +2,9 @@ package blocks
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -25,6 +27,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
@@ -33,8 +36,15 @@ const (
 	serverCount, serversPerHost, rackCount = 1200, 10, 10
 	partitionCount, writableCount          = 4000, 256
 	fleetClientCount, fleetFileCount       = 156, 500
+	fleetBlockSize, fleetBlockCount        = 64 << 10, 40
 	publishRate, readRate                  = 94, 625
 	fleetRoundTrip, syncTime               = 2 * time.Millisecond, 2 * time.Millisecond
+	// The proxy's link carries linkBytesPerSecond in both directions together, which is nearly twice the target's load.
+	// Each message counts messageOverhead more than its size.
+	linkBytesPerSecond, messageOverhead = 240e6, 3 << 10
+	linkStallPeriod                     = 100 * time.Millisecond
+	// A lookup takes catalogTime more than its messages.
+	catalogTime = 10 * time.Millisecond
 	// Each host stalls once in each stallPeriod, for up to maxStallTime.
 	stallPeriod, maxStallTime = 2 * time.Second, 100 * time.Millisecond
 )
@@ -67,11 +77,16 @@ type fleet struct {
 	transactionCount atomic.Uint64
 	mutex            sync.Mutex
 	callCounts       map[string]int
+	// linkIdleTime is when the proxy's link has sent its queue.
+	linkIdleTime time.Duration
+	// linkStallTime begins each linkStallPeriod.
+	linkStallTime time.Duration
 }
 
 type fleetClient struct {
-	blocks *blockio.Client
-	files  *content.Client
+	catalog *catalogclient.Client
+	blocks  *blockio.Client
+	files   *content.Client
 }
 
 func runWithFleet(t *testing.T, test func(*testing.T, *fleet)) {
@@ -84,12 +99,12 @@ func runWithFleet(t *testing.T, test func(*testing.T, *fleet)) {
 		defer time.Sleep(time.Minute)
 		f.SetInterceptor(f.deliverRequest)
 		f.startServers()
-		f.service = startProxy(t, f.Cluster)
+		f.service = startProxy(t, f.Cluster, func(mux *rpc.Mux) { rpc.Handle(mux, protocol.Lookup, f.serveLookup) })
 		for range fleetClientCount {
 			f.clients = append(f.clients, f.newClient())
 		}
-		root := tree.Root{Family: family, BlockSize: blockSize, Fanout: fanout}.Encode()
-		for index := range fileSize / blockSize {
+		root := tree.Root{Family: family, BlockSize: fleetBlockSize, Fanout: fanout}.Encode()
+		for index := range fleetBlockCount {
 			root = f.mustPatchFile(root, index)
 		}
 		for file := range f.roots {
@@ -160,12 +175,36 @@ func (f *fleet) putBlocks(
 	return nil, nil, err
 }
 
+func (f *fleet) serveLookup(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	f.crossLink(0)
+	time.Sleep(catalogTime)
+	f.crossLink(0)
+	return nil, nil
+}
+
+// crossLink waits until the proxy's link has carried a message.
+func (f *fleet) crossLink(size int) {
+	f.mutex.Lock()
+	now := f.Scheduler.Now()
+	f.linkIdleTime = max(f.linkIdleTime, now)
+	f.linkIdleTime += max(0, f.linkStallTime-f.linkIdleTime%linkStallPeriod)
+	f.linkIdleTime += time.Duration(size+messageOverhead) * time.Second / linkBytesPerSecond
+	delay := f.linkIdleTime - now
+	f.mutex.Unlock()
+	time.Sleep(delay)
+}
+
 func (f *fleet) deliverRequest(
 	ctx context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
 ) (rpc.Message, error) {
-	f.mutex.Lock()
-	f.callCounts[request.Source+" "+request.Method.Name]++
-	f.mutex.Unlock()
+	crossesLink := request.Source == proxyAddress || request.Destination == proxyAddress
+	if crossesLink {
+		size := 0
+		for _, part := range request.Payload {
+			size += len(part)
+		}
+		f.crossLink(size)
+	}
 	delay := fleetRoundTrip + time.Duration(rand.ExpFloat64()*float64(fleetRoundTrip/2))
 	if server := f.servers[request.Destination]; server != nil {
 		switch serverState(server.state.Load()) {
@@ -181,7 +220,14 @@ func (f *fleet) deliverRequest(
 	if f.Scheduler.Wait(ctx, nil, delay); ctx.Err() != nil {
 		return rpc.Message{}, errcode.NoResponse.Errorf("%s", ctx.Err().Error())
 	}
-	return deliver()
+	f.mutex.Lock()
+	f.callCounts[request.Source+" "+request.Method.Name]++
+	f.mutex.Unlock()
+	response, err := deliver()
+	if crossesLink {
+		f.crossLink(len(cmp.Or(response.Payload, &buffer.Buffer{}).Bytes))
+	}
+	return response, err
 }
 
 // setRackState applies to the first count racks.
@@ -203,50 +249,52 @@ func (f *fleet) newClient() *fleetClient {
 	})
 	blocks.SetWritable(f.GetWritablePartitions())
 	f.t.Cleanup(blocks.Close)
-	return &fleetClient{blocks, content.NewClient(f.Scheduler, blocks)}
+	return &fleetClient{catalog, blocks, content.NewClient(f.Scheduler, blocks)}
 }
 
 func (f *fleet) drawClient() *fleetClient { return f.clients[rand.IntN(len(f.clients))] }
 
 // patchFile replaces the block at index with one whose first byte is index.
-func (f *fleet) patchFile(ctx context.Context, base *protocol.Root, index int) (*protocol.Root, error) {
-	client, transaction := f.drawClient(), block.TransactionID(f.transactionCount.Add(1))
+func (f *fleet) patchFile(
+	ctx context.Context, client *fleetClient, base *protocol.Root, index int,
+) (*protocol.Root, error) {
+	transaction := block.TransactionID(f.transactionCount.Add(1))
 	writer, err := client.files.NewWriter(client.blocks.NewUpload(transaction, nil), base)
 	if err != nil {
 		return nil, err
 	}
 	defer writer.Close()
-	data := bytes.Repeat(fmt.Appendf([]byte{byte(index)}, "%7d", transaction), blockSize/8)
-	if _, err := writer.WriteAt(ctx, data, int64(index)*blockSize); err != nil {
+	data := bytes.Repeat(fmt.Appendf([]byte{byte(index)}, "%7d", transaction), fleetBlockSize/8)
+	if _, err := writer.WriteAt(ctx, data, int64(index)*fleetBlockSize); err != nil {
 		return nil, err
 	}
 	return writer.Flush(ctx)
 }
 
 func (f *fleet) mustPatchFile(base *protocol.Root, index int) *protocol.Root {
-	root, err := f.patchFile(f.t.Context(), base, index)
+	root, err := f.patchFile(f.t.Context(), f.drawClient(), base, index)
 	require.NoError(f.t, err)
 	return root
 }
 
-func (f *fleet) publishVersion(ctx context.Context) error {
+func (f *fleet) publishVersion(ctx context.Context, client *fleetClient) error {
 	file := &f.roots[rand.IntN(fleetFileCount)]
-	root, err := f.patchFile(ctx, file.Load(), rand.IntN(fileSize/blockSize))
+	root, err := f.patchFile(ctx, client, file.Load(), rand.IntN(fleetBlockCount))
 	if err == nil {
 		file.Store(root)
 	}
 	return err
 }
 
-func (f *fleet) readBlock(ctx context.Context) error {
-	reader, err := f.drawClient().files.NewReader(f.roots[rand.IntN(fleetFileCount)].Load())
+func (f *fleet) readBlock(ctx context.Context, client *fleetClient) error {
+	reader, err := client.files.NewReader(f.roots[rand.IntN(fleetFileCount)].Load())
 	if err != nil {
 		return err
 	}
 	defer reader.Close()
 	var output bytes.Buffer
-	index := rand.IntN(fileSize / blockSize)
-	_, err = reader.WriteRange(ctx, &output, int64(index)*blockSize, blockSize)
+	index := rand.IntN(fleetBlockCount)
+	_, err = reader.WriteRange(ctx, &output, int64(index)*fleetBlockSize, fleetBlockSize)
 	if err == nil && output.Bytes()[0] != byte(index) {
 		return errcode.Corrupt.Errorf("block at index=%d has the content of index=%d", index, output.Bytes()[0])
 	}
@@ -264,28 +312,41 @@ func (l latencies) getPercentile(percent, start int) time.Duration {
 
 type loadResult struct {
 	publishes, reads latencies
-	// callCounts is keyed by "SOURCE METHOD".
+	// callCounts has the delivered calls by "SOURCE METHOD".
 	callCounts map[string]int
 }
 
-// offerLoad runs an open loop, in which no operation may fail.
+// offerLoad runs an open loop at the target's rates, in which no operation may fail.
 func (f *fleet) offerLoad(duration time.Duration) loadResult {
+	return f.offerVaryingLoad(duration, func(time.Duration) int { return 100 })
+}
+
+// offerVaryingLoad offers the percentage of the target's rates that getPercent returns for the elapsed time. Only
+// operations that begin above the target may be refused.
+func (f *fleet) offerVaryingLoad(duration time.Duration, getPercent func(time.Duration) int) loadResult {
 	result := loadResult{publishes: make(latencies, duration/time.Second), reads: make(latencies, duration/time.Second)}
 	var operations sync.WaitGroup
-	for start := time.Now(); time.Since(start) < duration; time.Sleep(time.Second / (publishRate + readRate)) {
+	for start := time.Now(); time.Since(start) < duration; {
+		percent := getPercent(time.Since(start))
 		run, samples := f.readBlock, &result.reads[time.Since(start)/time.Second]
 		if rand.IntN(publishRate+readRate) < publishRate {
 			run, samples = f.publishVersion, &result.publishes[time.Since(start)/time.Second]
 		}
 		operations.Go(func() {
-			startTime := time.Now()
-			if err := run(retry.WithOperation(f.t.Context(), retry.NewOperation(f.Scheduler, 30*time.Second))); err != nil {
+			startTime, client := time.Now(), f.drawClient()
+			ctx := retry.WithOperation(f.t.Context(), retry.NewOperation(f.Scheduler, 30*time.Second))
+			_, err := catalogclient.Call(ctx, client.catalog, protocol.Lookup, &protocol.LookupRequest{})
+			if err == nil {
+				err = run(ctx, client)
+			}
+			if err != nil && (percent <= 100 || !errors.Is(err, errcode.Overloaded)) {
 				f.t.Error(err)
 			}
 			f.mutex.Lock()
 			defer f.mutex.Unlock()
 			*samples = append(*samples, time.Since(startTime))
 		})
+		time.Sleep(time.Duration(rand.ExpFloat64() * 100 / float64(percent*(publishRate+readRate)) * float64(time.Second)))
 	}
 	operations.Wait()
 	f.mutex.Lock()
@@ -294,12 +355,12 @@ func (f *fleet) offerLoad(duration time.Duration) loadResult {
 	return result
 }
 
-// requireLimits checks the seconds from start on. It leaves half of each limit of the main job to the catalog.
+// requireLimits checks the seconds from start on. It leaves half of the limit of a publish to its commit.
 func (r loadResult) requireLimits(t *testing.T, start int) {
 	t.Helper()
 	readLatency, publishLatency := r.reads.getPercentile(99, start), r.publishes.getPercentile(99, start)
 	t.Logf("p99 of reads=%s publishes=%s; calls: %v", readLatency, publishLatency, r.callCounts)
-	require.Less(t, readLatency, 50*time.Millisecond)
+	require.Less(t, readLatency, 100*time.Millisecond)
 	require.Less(t, publishLatency, 250*time.Millisecond)
 }
 
@@ -323,5 +384,43 @@ func TestFleetRestartsWithoutConnectionsFromEveryClient(t *testing.T) {
 		result := f.offerLoad(4 * outageSeconds * time.Second)
 		result.requireLimits(t, 3*outageSeconds)
 		require.Less(t, result.callCounts[userName+" GetBlock"], outageSeconds*readRate/2)
+	})
+}
+
+// countTimely returns the operations of a second that took at most limit.
+func (l latencies) countTimely(second int, limit time.Duration) int {
+	return len(slices.DeleteFunc(slices.Clone(l[second]), func(latency time.Duration) bool { return latency > limit }))
+}
+
+func TestFleetKeepsItsGoodputOnSaturatedLink(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, f *fleet) {
+		const overloadSeconds, recoverySeconds = 6, 3
+		result := f.offerVaryingLoad((overloadSeconds+2*recoverySeconds)*time.Second, func(elapsed time.Duration) int {
+			if elapsed < overloadSeconds*time.Second {
+				return 400
+			}
+			return 100
+		})
+		var readCount, publishCount int
+		for second := range overloadSeconds {
+			readCount += result.reads.countTimely(second, 100*time.Millisecond)
+			publishCount += result.publishes.countTimely(second, 250*time.Millisecond)
+		}
+		t.Logf("timely reads/s=%d publishes/s=%d", readCount/overloadSeconds, publishCount/overloadSeconds)
+		require.Greater(t, readCount, overloadSeconds*readRate)
+		require.Greater(t, publishCount, overloadSeconds*publishRate)
+		// The backlog is still draining.
+		require.Less(t, result.reads.getPercentile(90, overloadSeconds+recoverySeconds), 100*time.Millisecond)
+	})
+}
+
+func TestFleetIsNotThrottledByStallsOfItsProxy(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, f *fleet) {
+		f.mutex.Lock()
+		f.linkStallTime = 20 * time.Millisecond
+		f.mutex.Unlock()
+		f.offerLoad(6*time.Second).requireLimits(t, 0)
+		statistics := f.service.reads.GetStatistics()
+		require.Less(t, statistics.WaitTime/time.Duration(statistics.AdmittedCount), 2*time.Millisecond)
 	})
 }

@@ -55,7 +55,7 @@ func runWithProxy(t *testing.T, test func(*testing.T, *harness)) {
 		h.SetInterceptor(h.recordCall)
 		// The catalog clients watch their last requests for a while.
 		defer time.Sleep(time.Minute)
-		h.service = startProxy(t, h.Cluster)
+		h.service = startProxy(t, h.Cluster, func(*rpc.Mux) {})
 
 		_, _ = rand.NewChaCha8([32]byte{}).Read(h.content)
 		empty := tree.Root{Family: family, BlockSize: blockSize, Fanout: fanout}
@@ -65,7 +65,7 @@ func runWithProxy(t *testing.T, test func(*testing.T, *harness)) {
 	})
 }
 
-func startProxy(t *testing.T, cluster *blocklayer.Cluster) *Service {
+func startProxy(t *testing.T, cluster *blocklayer.Cluster, addHandlers func(*rpc.Mux)) *Service {
 	caller := cluster.NewCaller(rpc.Peer{Name: proxyAddress, Role: rpc.RoleServer, Kind: rpc.KindProxy})
 	service := New(Options{
 		Scheduler: cluster.Scheduler, Caller: caller, Catalog: cluster.NewCatalogClient(caller, time.Minute),
@@ -74,6 +74,7 @@ func startProxy(t *testing.T, cluster *blocklayer.Cluster) *Service {
 	rpc.Handle(mux, protocol.ProbeProxy,
 		func(context.Context, *protocol.ProxyProbe) (*protocol.ProxyHealth, error) { return nil, nil })
 	service.RegisterHandlers(mux)
+	addHandlers(mux)
 	cluster.Network.Attach(proxyAddress, mux)
 	t.Cleanup(blocklayer.StartTask(service.Run))
 	return service

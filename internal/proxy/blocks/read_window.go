@@ -10,13 +10,15 @@ import (
 
 // journal/block-path-overload.md has the measurements behind these values.
 const (
-	// minReadCapacity is about 20 reads of 64 KiB, which carry a proxy's usual load even if its host is slow.
-	minReadCapacity = 2 << 20
+	// minReadCapacity is about 5 reads of 64 KiB, which cause no queue.
+	minReadCapacity = 512 << 10
 	// targetQueueDelay is how much the median transit time may exceed its uncongested value. A read has about five such
 	// round trips in a row.
-	targetQueueDelay = 5 * time.Millisecond
+	targetQueueDelay = 4 * time.Millisecond
 	// The capacity changes once in transitSampleCount gets, by 1/capacityStepDivisor.
 	transitSampleCount, capacityStepDivisor = 64, 8
+	// A stall of the host delays at most toleratedSlowCount medians in a row, and is no reason to admit less.
+	toleratedSlowCount = 2
 )
 
 // readWindow sizes the queue of gets and walks, so that an excess waits there, where it can be shed, and not in a
@@ -30,6 +32,8 @@ type readWindow struct {
 	samples []time.Duration
 	// baseline is the median transit time without congestion, or 0 before the first.
 	baseline time.Duration
+	// slowCount is the number of the latest medians that have all exceeded the target.
+	slowCount int
 }
 
 // recordTransitTime is safe for concurrent use.
@@ -48,13 +52,23 @@ func (w *readWindow) recordTransitTime(transitTime time.Duration) {
 		w.baseline = median
 	case capacity == minReadCapacity:
 		// The proxy's own load does not cause this delay.
-		w.baseline += (median - w.baseline) / capacityStepDivisor
+		w.baseline += (median - w.baseline) / 2
 	}
-	if median > w.baseline+targetQueueDelay {
-		capacity = min(capacity, statistics.RunningCost)
+	if w.slowCount++; median <= w.baseline+targetQueueDelay {
+		w.slowCount = 0
+	}
+	switch {
+	case w.slowCount > toleratedSlowCount:
+		capacity = min(capacity, 2*statistics.RunningCost)
 		capacity -= capacity / capacityStepDivisor
-	} else {
+	case w.slowCount > 0:
+	case statistics.WaitingCount > 0 && median <= w.baseline+targetQueueDelay/4:
+		capacity += capacity / 2
+	case statistics.WaitingCount > 0:
 		capacity += capacity / capacityStepDivisor
+	default:
+		// A pause in an overload must not open the window wide.
+		capacity += capacity / (capacityStepDivisor * capacityStepDivisor)
 	}
 	w.queue.SetCapacity(min(max(capacity, minReadCapacity), readQueueOptions.Capacity))
 }

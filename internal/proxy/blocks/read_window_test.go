@@ -86,7 +86,9 @@ func TestWaitForDisksDoesNotLimitReads(t *testing.T) {
 func TestWindowRecoversFromLongerRoundTrip(t *testing.T) {
 	runWithWindow(t, func(window *readWindow, path *pathModel) {
 		path.delay = 40 * time.Millisecond
-		path.offerReads(window, linkRate/2, time.Second)
+		for range 2 {
+			path.offerReads(window, linkRate/2, time.Second)
+		}
 		require.Equal(t, linkRate/2, path.offerReads(window, linkRate/2, 50*time.Millisecond))
 	})
 }
