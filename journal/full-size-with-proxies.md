@@ -53,3 +53,6 @@ A publish with its reads cost 26 ms of CPU time in our processes, against the ba
 
 **Wrong guess:** that the hosts which marked had caused the shedding. The metrics of each proxy refuted it within minutes.
 **Mistake:** the side loads came after the power loss, so they measured only its collapse.
+
+**The second question,** written before run 2: with a timeout for each operation, reads that hedge to a second proxy, marking on many hosts and a paced fallback to the replicas, do the tails and the collapse go, and what
+is the next limit? Each cause of run 1 needed hosts of unequal speed or 10,000 clients' packets at the replicas, so the cluster is the same. The side loads now come before the overload.
