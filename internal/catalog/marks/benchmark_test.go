@@ -18,8 +18,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
-// The tests of this package are in test/mountcache.
-
 // BenchmarkGuard measures what the applier adds to a commit that creates one entry, and meets no mark.
 func BenchmarkGuard(b *testing.B) {
 	for _, markCount := range []uint64{0, 100_000} {

@@ -1,0 +1,78 @@
+# The live mount's cache of directories
+
+## Problem
+
+Each name of each system call was a catalog request. A USD shot of 1,000 assets made 132,033 of them through v0.3.0's mount, warm or cold. v0.2.0 had cached names for
+100 ms, and overwrote an archived file after a directory swap, so the cache had to be coherent.
+
+The starting point was an explicit-state model: marks in the replicated state, a declined entry, revocation before the commit applies, and one short lease for all of a mount's copies. It had one directory for each
+commit, one proxy, ordered streams, and no grants, own writes or eviction. It had also rejected applying at once and delaying the acknowledgement, which gives a stale read after a third client's read.
+
+## Where the implementation differs from the model
+
+| decision | alternative, not built unless stated | reason |
+| --- | --- | --- |
+| A guard derives the changed keys from the undo log of every command, and `Propose` repeats a declined one | checks in the one write path of entries, and a retry in each service | commits, merges, clones, rollbacks, purges and grants are all covered, and so is the next command that somebody adds. Snapshots and rollbacks were written at the same time, and needed no change |
+| The marks are removed by an entry of their own, fenced by a logged term | the second proposal removes them | concurrent commits share one removal, and no command needs a new field. It costs one more log entry for each revocation |
+| Requests and responses; each response has all unconfirmed invalidations | ordered streams | the transport has no streams, and a lease can still not overtake an invalidation. The model's two mutants with reordered streams become one |
+| The proxy keeps subscriptions, and no copies | it shares listings among mounts | each user sees another listing. The price is one follower read for each mount and load, and a second one for the proxy's first |
+| Keys for a directory's location and for a user | only directories | found on paper: a call in a working directory names no ancestor, so a removed or moved ancestor, or a changed grant, would not reach its copy |
+| All of a directory's attributes belong to its own copy | only its times | the guard then compares inodes and no attributes. A lookup of a subdirectory needs that one's copy, which the walk needs next anyway |
+| Only an invalidation ends a subscription | the holder releases evicted keys | a release can be reordered with the next subscription to that key. A session that exceeds its limit is closed instead |
+| A declined command reports its unmarked keys too | only the marked ones | a mount that walks the directories of a large commit makes it meet a new mark at each attempt. That mutant is tested |
+| A call renews a lease that is half over | a timer | an idle mount sends nothing |
+
+**`open` still asks the catalog.** It is one of the two round trips of a small file, and all of a warm shot's 4,001 requests. In return the content that a program reads depends on no clock, and a writer learns
+its quota. A cached entry therefore has no write access, and the first version would have erased the open's at the next lookup; a test covers that.
+
+**The kernel caches no name.** Linux 6.16 can invalidate all names of a mount without blocking, which makes the usual case exact. A paused mount cannot do that, and a timeout starts when the caller's thread installs the reply, so a pause of the whole machine would still
+give a stale read. The mount's handling of `..` also needs each lookup. What remains is a round trip through the kernel for each name, which is now the largest cost.
+
+## Cost for commits without mounts
+
+`BenchmarkGuard`, on a shared 32-core VM: 25 ns for each command while there is no mark, and 1.0 to 1.2 µs with 100,000 marks on other directories, against about 38 µs to apply a publish. Neither allocates.
+A directory that has changed in the last second gets no mark. With a commit every 3 s beside a reading mount, which defeats that rule, the leader's doubling refusal leaves at most 15 of 100 commits declined.
+
+## Prefetch
+
+Over a slow link, each of an asset's four directories would cost a round trip. A request adds up to 8 small directories below the requested one, and the number of siblings doubles with each miss under one parent. One path prefetches no sibling,
+so a single `stat` marks at most a few directories that nobody reads. The shot's 4,000 directories take 17 loads.
+
+## A mount's own commits
+
+With only shared copies, a directory in which the mount writes is busy, and so uncached. Lookups at the catalog, in one run each:
+
+| work | v0.3.0 | shared copies | owned after 3 commits | owned after 5 misses, and new directories count as written |
+| --- | --- | --- | --- | --- |
+| `rm -r` of 300 files | 310 | 306 | 8 | 8 |
+| `cp -r` of 300 files | 1,213 | 766 | 338 | 4 |
+| `rsync -a` of 300 files | 3,032 | 3,021 | 618 | 308, of which 300 are opens |
+| `rm -r` of 300 files in 200 directories | 2,220 | 731 | 333 | 429 |
+| `cp -r` of the same | | | 3,252 | 836, and 208 loads |
+
+Counting commits missed the parent in which `cp` had made one directory: it stayed busy for seconds, and was on every path.
+
+| option for keeping the copy | judgement |
+| --- | --- |
+| the client derives the changes from its operations | not built: it would need the server's times, the implicit parents, and the directory of a path that names a file's inode |
+| one mark, which has an owner | not built: readers would be refused for as long as it stays, or a subscription would have to revoke |
+| every load of a mount that writes is owned | not built: render nodes that write frames would compete for the shot's directories |
+| a second key for each directory, and the written rows in the result | chosen: the shared protocol is unchanged |
+
+A tree of tiny directories gains least. `rm -r` revokes each directory that its own listing has marked, which costs two more log entries for about seven lookups that it saves.
+
+## Tests
+
+`test/mountcache` compares each answer with the catalog's states during its call. The scenarios passed at their first run, which showed nothing until the mutants ran. Of the model's 31 mutants, 5 concern kernel timeouts, which stay 0, and two
+are one here. The other 25, and 14 for the rules that the model lacks, each fail a test. Three survived at first:
+
+| mutant | why |
+| --- | --- |
+| `subscription-without-mark` | no scenario delayed the mark's log entry. One does now |
+| `creation-ignores-mark` | a creation also changes the directory's times, so the rule is there twice. The mutant now removes both |
+| `renewal-extends-deadline` | my mutation changed a deadline after the wait had read it |
+
+Random schedules failed for 3 of 500 seeds when owned copies were added. The harness had sent a mount's commits as the administrator, so their results had entries that the mount's user could not see. As that user, 700 seeds pass.
+The simulation kills a process by a panic in its waits, which crashed code that had released a mutex around one; `sched.RunUnlocked` takes it again.
+
+Most tests of the mount finish within a second of creating their files, and so never use a copy. `run_eager.sh` builds with a quiet period of 0 and refusals of milliseconds.
