@@ -1,6 +1,6 @@
 # rollouts-4: a resent administrative change is applied twice
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
 It breaks C5 and A2. A proxy closed the connection instead of delivering the response to `grant alice write /show`. Meanwhile `user ls`
@@ -29,3 +29,8 @@ also not atomic with the proposal, so a first try that commits between them is n
 A new tester, a model, made 4,739 alternating changes across 78 kills of the leader, also beside replicas of both earlier releases; each exited 0, and no later read contradicted one.
 
 Its script needed a running cluster of v0.1.0, and is in commit 0c21937.
+
+**Fix at feature level 3.** The entry carries the start revision, and the state keeps the last 4,096 such commands, so the log skips a duplicate whichever replica leads, and
+atomically. A try that 4,096 other changes have overtaken reports an unknown outcome. Level 2 keeps the partial fix. A request ID was not needed: an equal command of another
+administrator has the same effect. `TestResentCommandHasNoEffectAfterALossOfMemory` is the regression test. It also covers a mistake of the first draft, in which a skipped duplicate
+counted as applied, and so made the leader skip a later, new request.

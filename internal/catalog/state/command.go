@@ -35,8 +35,14 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 	}
 	machine.handlers[c.id] = func(tx *Tx, encoded []byte) result {
 		var response *Response
+		var isDuplicate bool
+		startRevision, encoded := c.cutStartRevision(encoded)
 		err := tx.Try(func() error {
 			return machine.applyChecked(func() (err error) {
+				if isDuplicate, err = c.recordAssignment(tx, startRevision, encoded); isDuplicate || err != nil {
+					response = new(Response)
+					return err
+				}
 				request := decodeCommand[Request](encoded)
 				if response, err = apply(tx, request); err == nil && machine.guard != nil {
 					err = machine.guard(tx, request, response)
@@ -44,7 +50,8 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 				return err
 			})
 		})
-		if err = cmp.Or(machine.checkSuspension(errcode.OutcomeUnknown), err); err == nil && c.isIdempotent {
+		err = cmp.Or(machine.checkSuspension(errcode.OutcomeUnknown), err)
+		if err == nil && c.isIdempotent && !isDuplicate {
 			tx.RecordEvent(c.computeEventKey(encoded), 0)
 		}
 		return result{response, err}
@@ -55,7 +62,11 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 func (c Command[Request, Response]) Replay(tx *Tx, entry []byte, apply func(*Tx, *Request) (*Response, error)) {
 	if len(entry) > 0 && entry[0] == c.id {
 		_ = tx.Try(func() error { // A refused command has no effect.
-			_, err := apply(tx, decodeCommand[Request](entry[1:]))
+			startRevision, encoded := c.cutStartRevision(entry[1:])
+			isDuplicate, err := c.recordAssignment(tx, startRevision, encoded)
+			if !isDuplicate && err == nil {
+				_, err = apply(tx, decodeCommand[Request](encoded))
+			}
 			return err
 		})
 	}
@@ -83,6 +94,7 @@ func (c Command[Request, Response]) Propose(
 	} else if isDuplicate {
 		return new(Response), nil
 	}
+	entry = c.insertStartRevision(ctx, database, entry)
 	if prefetch := database.machine.prefetcher.handlers[c.id]; prefetch != nil && len(entry) >= largeCommandSize {
 		// Replication takes less time than this, and so the applier would do most of it.
 		prefetch(entry[1:])
