@@ -1,6 +1,7 @@
 package blockio
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -14,6 +15,7 @@ const (
 	// up to maxPartitionUseCount times.
 	quietPutInterval     = 250 * time.Millisecond
 	maxPartitionUseCount = 16
+	medianStepDivisor    = 16
 )
 
 // partitionAffinity keeps a quiet client's puts on the same three connections, and spreads a busy client's. Every draw
@@ -23,6 +25,8 @@ type partitionAffinity struct {
 	draw           uint64
 	remainingCount int
 	lastUseTime    time.Duration
+	// medianLatency estimates that of the puts through a proxy, or is 0 before the first.
+	medianLatency time.Duration
 }
 
 // drawIndex returns an index below routeCount, or 0.
@@ -36,4 +40,16 @@ func (a *partitionAffinity) drawIndex(scheduler sched.Scheduler, routeCount int)
 	a.remainingCount--
 	a.lastUseTime = now
 	return int(a.draw % uint64(max(routeCount, 1)))
+}
+
+// recordLatency follows a put through a proxy, for which another partition costs no handshake. It ends the reuse of one
+// that was slow: a put waits for the slowest of three hosts, so a few slow hosts delay a quarter of the partitions.
+func (a *partitionAffinity) recordLatency(latency time.Duration) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.medianLatency = cmp.Or(a.medianLatency, latency)
+	if latency > a.medianLatency*3/2 {
+		a.remainingCount = 0
+	}
+	a.medianLatency += time.Duration(cmp.Compare(latency, a.medianLatency)) * a.medianLatency / medianStepDivisor
 }

@@ -32,6 +32,7 @@ func (f *failover) replicate(ctx context.Context, r *replication) ([]putFailure,
 			return nil, err
 		case len(failures) == 0:
 			client.chooser.bypassCount.Store(0)
+			client.affinity.recordLatency(latency)
 			return nil, nil
 		default:
 			if !isAnswer(failures[0].err) && (f.rewriteCount >= maxAvoidingTryCount || isTimeout(latency)) {

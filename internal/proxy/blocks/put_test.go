@@ -32,6 +32,27 @@ func TestColdPatchIsOneWalkAndOnePut(t *testing.T) {
 	})
 }
 
+func TestQuietClientLeavesSlowPartitions(t *testing.T) {
+	runWithProxy(t, func(t *testing.T, h *harness) {
+		// Half of the partitions have this member, which is too fast to count as a straggler.
+		const putCount, delay = 400, 10 * roundTrip
+		writer, slowCount := h.newClient(), 0
+		for index := range putCount {
+			time.Sleep(time.Second)
+			start := time.Now()
+			_, err := writer.putBlock(writer.newUpload(), []byte("data"))
+			require.NoError(t, err)
+			if time.Since(start) > delay {
+				slowCount++
+			}
+			if index == 0 {
+				h.Servers[0].SetFault(blocklayer.Fault{Delay: delay})
+			}
+		}
+		require.Less(t, slowCount, putCount/4)
+	})
+}
+
 func TestPutAvoidsAFaultyServerThatAnotherClientHasFound(t *testing.T) {
 	for name, fault := range serverFaults {
 		t.Run(name, func(t *testing.T) {
