@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -32,6 +33,7 @@ func BenchmarkCommit(b *testing.B) {
 	for _, batchSize := range []int{1, 64} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
 			alice := newBenchmarkClient(b)
+			audit.RegisterCommands(alice.machine)
 			alice.createFiles("/show/shot", 10_000)
 			files := alice.listPages(alice.ListDirectory, "/show/shot")
 			rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
@@ -56,6 +58,11 @@ func BenchmarkCommit(b *testing.B) {
 				if commitCount%3200 == 0 {
 					require.Equal(b, version, alice.lookupFile(file.Path, 0).Version)
 					backgroundTime += measureDuration(func() {
+						if feature.Level(*benchmarkLevel) >= feature.Level3 {
+							archived := &protocol.AuditSequenceList{ArchivedEnd: query(alice.fixture, audit.GetLastSequence)}
+							_, err := trimAuditCommand.Propose(alice.ctx, alice.options.Database, archived)
+							require.NoError(b, err)
+						}
 						alice.advanceEpochs(1)
 						alice.renewLease(&protocol.RenewLeaseRequest{ReceivedTransactions: receivedTransactions})
 					})

@@ -1,0 +1,33 @@
+# The audit log, outside the replicated state
+
+**Problem.** The log kept 2^25 rows in the state. At 6,000 commits a second that is 1.6 of the 6 hours of retention, so it forgot a delete that could still be undone. The target of 30 days at 300 a second
+is 778 million records: at about 100 bytes each, several times the rest of the state, in every snapshot, backup and state check. Its row also repeated most of the commit's change record.
+
+The log must stay complete through any fault, because the history checkers take their order of commits from it.
+
+| option | verdict |
+| --- | --- |
+| Keep the change records for 30 days | Simplest, but the state grows by even more |
+| Apply appends to a local file, and writes no row | The file would have to be synced before each flush of the state, rolled back with a refused commit, and copied with a snapshot. Backups would have no record at all |
+| Files in the cluster's own block store | Replicated and repaired for free. But a full cluster could then not archive, and the files would appear in the namespace |
+| Rows as before, archived and then deleted | Complete, but a put and a delete for each operation, and a backup has only seconds of them |
+| **A note in the change record, and an archive on each replica** | Kept. The state has the retention period by construction, without a row of its own |
+
+## How it stays complete
+
+A counter says below which sequence a majority has archived the records. The purge of a change record never waits for it, because then a failing archive would stop the reclamation of space. It turns the notes that
+are not archived yet into rows, and those are deleted as the counter passes them. So a quiet cluster, which takes longer than its retention to fill a file, runs that path all the time, and a busy one hardly ever.
+
+Files have fixed ranges of sequences and are written once. A replica copies what the state has dropped from a peer, record by record, with the code that reads the state. In a test, its file equaled the peer's byte for byte.
+
+The old trim dropped the busiest users' records first, so that nobody could flush out evidence. Doing that exactly would rewrite each file once for each user. A file's name has the user who wrote most of it, and a user
+whose files are over half of the archive loses only their own records.
+
+## Measurements
+
+`bench commit` gave 12.4 bytes a record, so 30 days would take 10 GB. Its paths are short and similar; the limit of 32 GiB allows 44 bytes. `audit --json` read 103,255 records in 2.0 s, on a shared 32-core VM.
+
+## Not built
+
+- `catalog remove` does not ask whether the other replicas have the archive. Replacing all of them faster than they copy it loses the old records.
+- A damaged file is read from a peer, but not replaced. A failing archive is logged, and has no alert.

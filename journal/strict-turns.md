@@ -1,0 +1,36 @@
+# The round trips of a turn
+
+**Problem.** Strict writers of one file commit one after the other, so their rate is the inverse of a turn. The target is 30 a second with 3,000 writers. On one machine they made 22 to 66, and a network adds
+its round trip to every step. `bench hot-file --strict --breakdown` showed what the steps were: **48 sequential reads of tree nodes** in each turn, besides a read barrier, a put and a commit.
+
+A writer's base is as old as the queue is long, so every leaf has changed since. The test for a conflict compared the whole trees, and only then asked which differences mattered. Earlier
+benchmarks had hidden this: their writers shared a few clients, and so their caches of nodes.
+
+## Measurements
+
+75 writers with a client each, on a file of 47 leaves, through two proxies. Three replicas and six block servers ran on 8 cores of a shared 32-core VM, in a network namespace whose packets
+a tunnel delayed by about 1 ms each way. Single runs of 5 or 6 s.
+
+| step, cumulative | commits/s | what a turn still waits for |
+| --- | --- | --- |
+| before | 7.8 | barrier, grant, 48 reads, put, commit |
+| compare only the subtrees that the edit writes | 37.9 | barrier, grant, 1.7 reads, put, commit |
+| no read barrier after a logged commit | 43.2 | grant, 1.7 reads, put, commit |
+| the nodes come with the grant | **70.8** | grant, put, commit |
+
+## Decisions
+
+**The barrier is skipped only if the previous holder's commit was proposed after the waiter arrived, and has a result.** That proves what the barrier would. One barrier at the arrival would also be linearizable, and simpler.
+But a deposed leader would then go on granting turns whose commits go elsewhere, each until its timeout of 2 s, where a failing barrier sends the whole queue to the new leader at once.
+
+**The leader passes nodes on.** A holder sends the nodes on the paths that it wrote, and a waiter names the leaves that it needs. Each recipient checks a node against its pointer, and the leader returns only nodes that the
+current root leads to, so a copy can neither forge nor reveal anything. A node that the leader lacks has usually not changed since the waiter's base. The alternatives were not built:
+
+| option | why not |
+| --- | --- |
+| one tree walk through the proxy | still a sequential read for each level, because the nodes are new, and were written through another proxy |
+| prefetch shortly before the turn | the root changes with the very last commit |
+| send a transaction with one `Rebase` edit to the combiner | thousands a second, but that is `Merge`: writers would share versions, and programs that call `WaitForTurn` would gain nothing |
+| grant the next turn when a commit is proposed | saves the log's round, about a third of what is left. The next commit would have to name a version that does not exist yet |
+
+**What stands in the way of more** is a durable put and a durable log entry, one after the other.
