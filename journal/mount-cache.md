@@ -23,7 +23,7 @@ commit, one proxy, ordered streams, and no grants, own writes or eviction. It ha
 | A call renews a lease that is half over | a timer | an idle mount sends nothing |
 
 **`open` still asks the catalog.** It is one of the two round trips of a small file, and all of a warm shot's 4,001 requests. In return the content that a program reads depends on no clock, and a writer learns
-its quota. A cached entry therefore has no write access, and the first version would have erased the open's at the next lookup; a test covers that.
+its quota. A cached entry therefore has no write access, and must not erase that of the open.
 
 **The kernel caches no name.** Linux 6.16 can invalidate all names of a mount without blocking, which makes the usual case exact. A paused mount cannot do that, and a timeout starts when the caller's thread installs the reply, so a pause of the whole machine would still
 give a stale read. The mount's handling of `..` also needs each lookup. What remains is a round trip through the kernel for each name, which is now the largest cost.
@@ -64,7 +64,7 @@ A tree of tiny directories gains least. `rm -r` revokes each directory that its 
 ## Tests
 
 `test/mountcache` compares each answer with the catalog's states during its call. The scenarios passed at their first run, which showed nothing until the mutants ran. Of the model's 31 mutants, 5 concern kernel timeouts, which stay 0, and two
-are one here. The other 25, and 14 for the rules that the model lacks, each fail a test. Three survived at first:
+are one here. The other 25, and 15 for the rules that the model lacks, each fail a test. Three survived at first:
 
 | mutant | why |
 | --- | --- |

@@ -91,8 +91,8 @@ type requestState struct {
 
 // directoryState is zero for a file.
 type directoryState struct {
-	// hasSubdirectories means that a directory has been attached to this one.
-	hasSubdirectories atomic.Bool
+	// mayBeOrigin means that the directory has been entered or opened, and hasOriginBelow that a descendant has.
+	mayBeOrigin, hasOriginBelow atomic.Bool
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map
 	// entriesChangedAt is when an uncommitted file entered or left it, unless its entry has changed since. The inode's

@@ -175,8 +175,8 @@ func addLink(n, parent *kernelInode, name string) {
 	if parent.link.children == nil {
 		parent.link.children = map[string]*kernelInode{}
 	}
-	if n.isDirectory() {
-		parent.directory.hasSubdirectories.Store(true)
+	if n.directory.mayBeOrigin.Load() || n.directory.hasOriginBelow.Load() {
+		markOriginBelow(parent)
 	}
 	parent.link.children[name], n.link.parent, n.link.name = n, parent, name
 }

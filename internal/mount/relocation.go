@@ -67,6 +67,24 @@ func (r *relocator) pollOrigins(ctx context.Context) {
 	}
 }
 
+// recordOrigin precedes the reply to a request after which an inode may be a working directory or an open one.
+func (r *relocator) recordOrigin(inodeID uint64) {
+	r.mayHaveOrigins.Notify()
+	r.inodes.mutex.Lock()
+	defer r.inodes.mutex.Unlock()
+	if n := r.inodes.byID[inodeID]; n.isDirectory() {
+		n.directory.mayBeOrigin.Store(true)
+		markOriginBelow(n.link.parent)
+	}
+}
+
+// markOriginBelow marks directory, which may be nil, and its ancestors. It requires the inode table's mutex.
+func markOriginBelow(directory *kernelInode) {
+	for directory != nil && !directory.directory.hasOriginBelow.Swap(true) {
+		directory = directory.link.parent
+	}
+}
+
 // listOrigins returns the origins below the root, in a random order.
 func (r *relocator) listOrigins() []*kernelInode {
 	origins := map[*kernelInode]bool{}
