@@ -170,9 +170,7 @@ func (v *View) ListPage(ctx context.Context, directory string, token []byte) (Vi
 	}
 	response, err := catalogclient.Call(ctx, v.client.catalog, protocol.ListDirectory,
 		&protocol.ListRequest{Path: path, PageToken: token, View: v.encoded})
-	entries := decodeAll(response.GetFiles(), func(file *protocol.FileInfo) ViewEntry {
-		return ViewEntry{FileInfo: decodeFileInfo(file), encoded: file, view: v}
-	})
+	entries := decodeAll(response.GetFiles(), v.newEntry)
 	return ViewPage{Entries: entries, NextToken: response.GetNextPageToken()}, v.explainError(ctx, path, err)
 }
 

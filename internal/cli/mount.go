@@ -31,6 +31,9 @@ func newMountCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory = arguments[0]
+			if options.Snapshot == "" && command.Flags().Changed("snapshot") {
+				return newUsageError("--snapshot requires a name")
+			}
 			if isStartedByHelper {
 				// `mount -a` recognizes a mounted line of fstab by its source.
 				options.Source, options.NotifyReady = app.configPath, newReadyNotifier()
@@ -54,6 +57,8 @@ func newMountCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
 		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
 	command.Flags().BoolVar(&options.IsReadOnly, "read-only", false, "refuse every change with EROFS")
+	command.Flags().StringVar(&options.Snapshot, "snapshot", "",
+		"mount the snapshot `NAME` of --root or of its nearest ancestor, read-only")
 	command.Flags().BoolVar(&options.IsShared, "allow-other", false,
 		"serve all local users, store owners and groups, and enforce modes")
 	command.Flags().BoolVar(&isStartedByHelper, helperFlag, false, "")

@@ -58,6 +58,7 @@ func resolveExistingPrefix(path string) string {
 
 func newWarmCommand(app *application) *cobra.Command {
 	var diskCache diskCacheFlags
+	var past pastFlags
 	command := &cobra.Command{
 		Use:   "warm PATH... --cache-directory DIRECTORY",
 		Short: "Download files and directory trees into a mount's disk cache",
@@ -69,25 +70,34 @@ Blocks that the cache has are only verified. Symbolic links within a tree are no
 			if diskCache.directory == "" {
 				return newUsageError("--cache-directory must name the directory that the mount uses")
 			}
-			return app.warmCache(command.Context(), diskCache, paths)
+			if past.snapshot == "" && command.Flags().Changed("snapshot") {
+				return newUsageError("--snapshot requires a name")
+			}
+			return app.warmCache(command.Context(), diskCache, past, paths)
 		},
 	}
 	diskCache.register(command)
+	command.Flags().StringVar(&past.snapshot, "snapshot", "",
+		"read the snapshot `NAME` of each path or of its nearest ancestor")
 	return command
 }
 
-func (a *application) warmCache(ctx context.Context, diskCache diskCacheFlags, paths []string) error {
+func (a *application) warmCache(ctx context.Context, diskCache diskCacheFlags, past pastFlags, paths []string) error {
 	client, err := a.dialClient(ctx, cowstore.WithCacheSize(0), diskCache.getOption())
 	if err != nil {
 		return err
 	}
 	defer client.Close()
 	client.RetainDiskCache()
-	w := &cacheWarmer{client: client, capacity: diskCache.size}
+	w := &cacheWarmer{client: client, past: past, capacity: diskCache.size}
 	w.readers, ctx = errgroup.WithContext(ctx)
 	w.readers.SetLimit(1 + maxWarmedFileCount)
 	w.readers.Go(func() error { return w.warmPaths(ctx, paths) })
-	if err := w.readers.Wait(); err != nil {
+	err = w.readers.Wait()
+	for _, view := range w.views {
+		view.Close()
+	}
+	if err != nil {
 		return err
 	}
 	fileCount, size, downloaded := w.fileCount.Load(), w.size.Load(), int64(client.Statistics().DownloadedBytes)
@@ -98,6 +108,8 @@ func (a *application) warmCache(ctx context.Context, diskCache diskCacheFlags, p
 // cacheWarmer reads files through a client with a disk cache.
 type cacheWarmer struct {
 	client          *cowstore.Client
+	past            pastFlags
+	views           []*cowstore.View
 	capacity        int64
 	readers         *errgroup.Group
 	fileCount, size atomic.Int64
@@ -105,13 +117,21 @@ type cacheWarmer struct {
 
 func (w *cacheWarmer) warmPaths(ctx context.Context, paths []string) error {
 	for _, path := range paths {
-		resolved, err := w.client.EvalSymlinks(ctx, path, true)
+		var tree cowstore.Tree = w.client
+		if w.past.snapshot != "" {
+			view, err := w.past.openView(ctx, w.client, false, &path)
+			if err != nil {
+				return err
+			}
+			tree, w.views = view, append(w.views, view)
+		}
+		resolved, err := tree.EvalSymlinks(ctx, path, true)
 		if err != nil {
 			return err
 		}
-		entry, err := w.client.Stat(ctx, resolved)
+		entry, err := tree.Stat(ctx, resolved)
 		if err == nil {
-			err = w.warmEntry(ctx, entry)
+			err = w.warmEntry(ctx, tree, entry)
 		}
 		if err != nil {
 			return err
@@ -121,14 +141,14 @@ func (w *cacheWarmer) warmPaths(ctx context.Context, paths []string) error {
 }
 
 // warmEntry skips an entry that has been removed since its listing.
-func (w *cacheWarmer) warmEntry(ctx context.Context, entry cowstore.FileInfo) error {
+func (w *cacheWarmer) warmEntry(ctx context.Context, tree cowstore.Tree, entry cowstore.FileInfo) error {
 	switch entry.Type {
 	case cowstore.TypeFile:
-		w.readers.Go(func() error { return w.readFile(ctx, entry.Path) })
+		w.readers.Go(func() error { return w.readFile(ctx, tree, entry.Path) })
 	case cowstore.TypeDirectory:
-		for child, err := range w.client.ReadDir(ctx, entry.Path) {
+		for child, err := range tree.ReadDir(ctx, entry.Path) {
 			if err == nil {
-				err = w.warmEntry(ctx, child)
+				err = w.warmEntry(ctx, tree, child)
 			}
 			if err != nil && !errors.Is(err, os.ErrNotExist) {
 				return err
@@ -138,8 +158,8 @@ func (w *cacheWarmer) warmEntry(ctx context.Context, entry cowstore.FileInfo) er
 	return ctx.Err()
 }
 
-func (w *cacheWarmer) readFile(ctx context.Context, path string) error {
-	reader, err := w.client.Open(ctx, path)
+func (w *cacheWarmer) readFile(ctx context.Context, tree cowstore.Tree, path string) error {
+	reader, err := tree.Open(ctx, path)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}

@@ -45,7 +45,7 @@ func TestHolderReadsItsCachedWritesBesideUnlocks(t *testing.T) {
 	}
 	fs := newFileSystem(t.Context(), client.Client, root, options)
 	fs.emulatesOldKernel = true
-	unmounted, err := startServer(fs, options)
+	unmounted, err := startServer(fs, nil, options)
 	require.NoError(t, err)
 	output, err := exec.CommandContext(t.Context(), "python3", "-c", counterProgram, options.Directory+"/file").
 		CombinedOutput()

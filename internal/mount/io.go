@@ -203,7 +203,7 @@ func (v *volume) isRetained(n *kernelInode) bool {
 
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
 func (h *fileHandler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
-	n, offset := h.files.getHandle(in.Fh).inode, int64(in.Offset)
+	n := h.files.getHandle(in.Fh).inode
 	h.writeBackMappings(n)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -211,17 +211,23 @@ func (h *fileHandler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.Lseek
 	if err != nil {
 		return h.convertError(err)
 	}
+	return h.convertError(seekInExtents(extents, n.info.Size, in, out))
+}
+
+// seekInExtents answers an LSEEK on a file of size bytes.
+func seekInExtents(extents []cowstore.Range, size int64, in *fuse.LseekIn, out *fuse.LseekOut) error {
+	offset := int64(in.Offset)
 	extents = extents[sort.Search(len(extents), func(i int) bool { return extents[i].Offset+extents[i].Length > offset }):]
 	switch {
-	case in.Offset >= uint64(n.info.Size) || in.Whence == unix.SEEK_DATA && len(extents) == 0:
-		return fuse.Status(syscall.ENXIO)
+	case in.Offset >= uint64(size) || in.Whence == unix.SEEK_DATA && len(extents) == 0:
+		return syscall.ENXIO
 	case in.Whence == unix.SEEK_DATA:
 		offset = max(offset, extents[0].Offset)
 	case len(extents) > 0 && extents[0].Offset <= offset:
 		offset = extents[0].Offset + extents[0].Length
 	}
 	out.Offset = uint64(offset)
-	return fuse.OK
+	return nil
 }
 
 // listExtents reports a draft as all data, which lseek(2) permits. It requires the mutex.

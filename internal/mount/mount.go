@@ -35,6 +35,8 @@ type Options struct {
 	Timeout, FileTimeout time.Duration
 	// IsReadOnly makes the kernel refuse every change. Such a mount leaves the spools of earlier ones alone.
 	IsReadOnly bool
+	// Snapshot, unless it is empty, names the snapshot of Root or of an ancestor that is mounted, read-only.
+	Snapshot string
 	// IsShared admits all local users. The mount then stores owners and groups, and the kernel enforces them.
 	IsShared bool
 	// StudioMountPoint is cowstore.Config.MountPoint.
@@ -50,12 +52,13 @@ type Options struct {
 // Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still
 // open then are saved under recovery names. client must have cowstore.WithResumableWrites. A process serves one mount.
 func Serve(ctx context.Context, client *cowstore.Client, options Options) error {
-	root, err := client.Stat(ctx, options.Root)
+	root, snapshot, err := openRoot(ctx, client, options)
 	if err != nil {
 		return err
 	}
-	if root.Type != cowstore.TypeDirectory {
-		return fmt.Errorf("mount root %q: %w", root.Path, cowstore.ErrNotDirectory)
+	if snapshot != nil {
+		defer snapshot.view.Close()
+		options.IsReadOnly = true
 	}
 	if options.Directory, err = mountpoint.ResolvePath(options.Directory); err != nil {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
@@ -76,7 +79,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	defer live.cache.Close()
 	fs.namespace = live
 	recovered := fs.publisher.spools.StartRecovery(requestCtx, client, options.Logger)
-	unmounted, err := startServer(fs, options)
+	unmounted, err := startServer(fs, snapshot, options)
 	if err == nil {
 		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
 		if options.NotifyReady != nil {
@@ -97,6 +100,24 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	return err
 }
 
+// openRoot returns the directory at options.Root, and its snapshot if options select one.
+func openRoot(
+	ctx context.Context, client *cowstore.Client, options Options,
+) (cowstore.FileInfo, *openedSnapshot, error) {
+	if options.Snapshot != "" {
+		snapshot, err := openSnapshot(ctx, client, options.Root, options.Snapshot, options.Root)
+		if err != nil {
+			return cowstore.FileInfo{}, nil, err
+		}
+		return snapshot.root, snapshot, nil
+	}
+	root, err := client.Stat(ctx, options.Root)
+	if err == nil && root.Type != cowstore.TypeDirectory {
+		err = fmt.Errorf("mount root %q: %w", root.Path, cowstore.ErrNotDirectory)
+	}
+	return root, nil, err
+}
+
 // openLease reports a refusal of the lease at the start, when it is not yet the error of a system call.
 func openLease(ctx context.Context, client *cowstore.Client, options Options) error {
 	transaction, err := client.Begin(ctx)
@@ -111,10 +132,12 @@ func openLease(ctx context.Context, client *cowstore.Client, options Options) er
 }
 
 // startServer mounts fs, and returns a channel that is closed when the kernel has ended the connection.
-func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
+// snapshot, unless it is nil, replaces the live namespace.
+func startServer(fs *fileSystem, snapshot *openedSnapshot, options Options) (<-chan struct{}, error) {
 	filtered := &parentFilter{RawFileSystem: permissionFilter{fs}, relocator: fs.relocator}
 	handlers := newSupervisor(filtered, fs.volume, options)
-	server, err := mountpoint.Attach(handlers, newMountOptions(options), options.Directory, options.Logger)
+	router := &snapshotRouter{RawFileSystem: handlers, snapshots: newSnapshotHandler(fs.volume, snapshot, options)}
+	server, err := mountpoint.Attach(router, newMountOptions(options), options.Directory, options.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -147,13 +170,17 @@ func newMountOptions(options Options) *fuse.MountOptions {
 		flags = append(flags, mountpoint.ReadOnlyFlag)
 	}
 	if options.IsShared {
-		flags = append(flags, mountpoint.SharedFlags...)
+		flags = append(flags, mountpoint.SharedFlag)
+	}
+	isLive := options.Snapshot == ""
+	if options.IsShared || !isLive {
+		flags = append(flags, mountpoint.KernelPermissionsFlag)
 	}
 	return &fuse.MountOptions{
 		FsName:        cmp.Or(options.Source, "cowstore"),
 		Name:          "cowstore",
 		Options:       flags,
-		EnableLocks:   true,
+		EnableLocks:   isLive,
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,
 		Logger:        slog.NewLogLogger(options.Logger.Handler(), slog.LevelWarn),
@@ -161,8 +188,9 @@ func newMountOptions(options Options) *fuse.MountOptions {
 		PanicHandler: func(value any) fuse.Status { panic(value) },
 		// Replies come from memory, so a pipe would only add a copy.
 		DisableSplice: true,
-		// The kernel caches no name, so it would discard the attributes of a listing.
-		DisableReadDirPlus: true,
+		// The kernel caches no live name, so it would discard the attributes of a listing.
+		DisableReadDirPlus:   isLive,
+		EnableSymlinkCaching: !isLive,
 		// An inode's content changes only through the kernel, so its cached pages are never stale.
 		ExplicitDataCacheControl: true,
 		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.

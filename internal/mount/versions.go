@@ -81,7 +81,11 @@ func presentEntry(directoryKind inodeKind, info cowstore.FileInfo) (directoryEnt
 	case kindHistory:
 		return directoryEntry{name: fmt.Sprint(uint64(info.Version), path.Ext(name)), fileType: info.Type}, isFile
 	}
-	return directoryEntry{name: name, fileType: info.Type, identity: info.Identity}, name != versionIndexName
+	return directoryEntry{name: name, fileType: info.Type, identity: info.Identity}, !isReservedName(name)
+}
+
+func isReservedName(name string) bool {
+	return name == versionIndexName || snapshotIndexFormats[name] != nil
 }
 
 // describeVersionDirectory returns zero for a zero subject, which stands for an absent entry. The index of a directory

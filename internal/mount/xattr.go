@@ -22,8 +22,11 @@ const userNamespace = "user."
 func (h *attributeHandler) GetXAttr(
 	_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte,
 ) (uint32, fuse.Status) {
-	attributes := h.getSubject(header.NodeId).getInfo().ExtendedAttributes
-	value, ok := attributes[name]
+	return copyExtendedAttribute(buffer, h.getSubject(header.NodeId).getInfo(), name)
+}
+
+func copyExtendedAttribute(buffer []byte, info cowstore.FileInfo, name string) (uint32, fuse.Status) {
+	value, ok := info.ExtendedAttributes[name]
 	if !ok {
 		return 0, fuse.ENOATTR
 	}
@@ -32,9 +35,12 @@ func (h *attributeHandler) GetXAttr(
 
 // ListXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	attributes := h.getSubject(header.NodeId).getInfo().ExtendedAttributes
+	return copyAttributeNames(buffer, h.getSubject(header.NodeId).getInfo())
+}
+
+func copyAttributeNames(buffer []byte, info cowstore.FileInfo) (uint32, fuse.Status) {
 	var names []byte
-	for _, name := range slices.Sorted(maps.Keys(attributes)) {
+	for _, name := range slices.Sorted(maps.Keys(info.ExtendedAttributes)) {
 		if strings.HasPrefix(name, userNamespace) {
 			names = append(append(names, name...), 0)
 		}

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"iter"
 	"slices"
 	"time"
 
@@ -77,14 +78,11 @@ func (s *Service) ReadDirectories(
 		return nil, err
 	}
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ReadDirectoriesResponse, error) {
-		peer := rpc.GetPeer(ctx)
-		copier := &directoryCopier{
-			reader: reader, permissions: access.LoadPermissions(reader, peer), userKey: protocol.NewUserKey(peer.Name),
-			now: s.options.Scheduler.WallTime().UnixNano(),
+		source, err := s.loadDirectorySource(reader, rpc.GetPeer(ctx), request)
+		if err != nil {
+			return nil, err
 		}
-		if request.Owner != 0 {
-			copier.ownedDirectory = request.Directory
-		}
+		copier := &directoryCopier{source: source}
 		if directory := copier.resolveInode(request.Directory); directory != nil {
 			copier.copySubtree(directory, request.FirstName, int(min(max(request.MaxLength, 1), pageEntryCount)), true)
 			for _, inode := range request.PrefetchedDirectories {
@@ -97,15 +95,40 @@ func (s *Service) ReadDirectories(
 	})
 }
 
+// directorySource is a namespace as one user sees it.
+type directorySource interface {
+	// findDirectory returns nil unless inode is a directory that the user can see.
+	findDirectory(inode uint64) *resolvedPath
+	// scanEntries may yield nil for a name that it skips.
+	scanEntries(directory uint64, firstName string) iter.Seq2[string, *protocol.FileInfo]
+	// hidesEntries is false only if every entry of the directory is listable.
+	hidesEntries(directoryPath string) bool
+	isListable(entry *resolvedPath) bool
+	// isRecent reports whether file makes the copy of directory uncacheable.
+	isRecent(directory uint64, file *protocol.FileInfo) bool
+	listKeys(directory *resolvedPath) []uint64
+}
+
+func (s *Service) loadDirectorySource(
+	reader state.Reader, peer rpc.Peer, request *protocol.ReadDirectoriesRequest,
+) (directorySource, error) {
+	permissions := access.LoadPermissions(reader, peer)
+	if request.View != nil {
+		return loadSnapshotSource(reader, permissions, request.View)
+	}
+	source := &liveSource{
+		reader: reader, permissions: permissions, userKey: protocol.NewUserKey(peer.Name),
+		now: s.options.Scheduler.WallTime().UnixNano(),
+	}
+	if request.Owner != 0 {
+		source.ownedDirectory = request.Directory
+	}
+	return source, nil
+}
+
 // directoryCopier builds one response.
 type directoryCopier struct {
-	reader      state.Reader
-	permissions access.Permissions
-	userKey     uint64
-	now         int64
-	// ownedDirectory, unless it is 0, is one whose recent changes are those of the caller.
-	ownedDirectory uint64
-
+	source         directorySource
 	copies         []*protocol.DirectoryCopy
 	rowCount, size int
 }
@@ -120,11 +143,10 @@ func (c *directoryCopier) resolveInode(inode uint64) *resolvedPath {
 		return nil
 	}
 	c.rowCount++
-	directory, err := resolveDirectory(c.reader, c.permissions, limits.JoinInodePath(inode, ""))
-	if err != nil || directory.file.Inode != inode {
-		return nil
+	directory := c.source.findDirectory(inode)
+	if directory != nil {
+		c.rowCount += len(directory.names)
 	}
-	c.rowCount += len(directory.names)
 	return directory
 }
 
@@ -150,10 +172,16 @@ func (c *directoryCopier) copyDirectory(
 	names := &protocol.NameRange{First: firstName}
 	ancestors := append(slices.Clip(directory.ancestors), read.Directory.Inode)
 	var copied []*protocol.DirectoryEntry
-	for name, file := range scanDirectory(c.reader, read.Directory.Inode, firstName) {
-		c.rowCount++
+	for name, file := range c.source.scanEntries(read.Directory.Inode, firstName) {
+		if c.rowCount++; file == nil {
+			if c.rowCount > maxExaminedChangeCount && name != firstName {
+				names.End = name
+				break
+			}
+			continue
+		}
 		child := &resolvedPath{names: append(slices.Clip(directory.names), name), ancestors: ancestors, file: file}
-		if read.HidesEntries && !c.permissions.IsListable(child.String(), file.Type == directoryType) {
+		if read.HidesEntries && !c.source.isListable(child) {
 			continue
 		}
 		if len(copied) == maxLength || len(copied) > 0 && c.size >= pageTextSize {
@@ -162,7 +190,7 @@ func (c *directoryCopier) copyDirectory(
 		}
 		if file.Type == directoryType {
 			subdirectories = append(subdirectories, child)
-		} else if c.isRecent(file) && read.Directory.Inode != c.ownedDirectory {
+		} else if c.source.isRecent(read.Directory.Inode, file) {
 			read.IsUncacheable = true
 			return nil
 		}
@@ -184,22 +212,57 @@ func (c *directoryCopier) appendCopy(directory *resolvedPath) *protocol.Director
 	file := directory.file
 	file.Path, file.StartRevision = directory.String(), 0
 	read := &protocol.DirectoryCopy{
-		Directory: file, Keys: []uint64{c.userKey, protocol.NewContentKey(file.Inode)},
-		IsUncacheable: c.isRecent(file), HidesEntries: !readsTree(c.permissions, file.Path),
-	}
-	if file.Inode == c.ownedDirectory {
-		read.Keys[1], read.IsUncacheable = protocol.NewOwnedKey(file.Inode), false
-	}
-	for _, ancestor := range directory.ancestors {
-		if ancestor != rootInode {
-			read.Keys = append(read.Keys, protocol.NewLocationKey(ancestor))
-		}
+		Directory: file, Keys: c.source.listKeys(directory),
+		IsUncacheable: c.source.isRecent(file.Inode, file), HidesEntries: c.source.hidesEntries(file.Path),
 	}
 	c.copies, c.size = append(c.copies, read), c.size+file.SizeVT()+8*len(read.Keys)
 	return read
 }
 
+// liveSource is the directorySource of the current namespace.
+type liveSource struct {
+	reader      state.Reader
+	permissions access.Permissions
+	userKey     uint64
+	now         int64
+	// ownedDirectory, unless it is 0, is one whose recent changes are those of the caller.
+	ownedDirectory uint64
+}
+
+func (s *liveSource) findDirectory(inode uint64) *resolvedPath {
+	directory, err := resolveDirectory(s.reader, s.permissions, limits.JoinInodePath(inode, ""))
+	if err != nil || directory.file.Inode != inode {
+		return nil
+	}
+	return directory
+}
+
+func (s *liveSource) scanEntries(directory uint64, firstName string) iter.Seq2[string, *protocol.FileInfo] {
+	return scanDirectory(s.reader, directory, firstName)
+}
+
+func (s *liveSource) hidesEntries(directoryPath string) bool {
+	return !readsTree(s.permissions, directoryPath)
+}
+
+func (s *liveSource) isListable(entry *resolvedPath) bool {
+	return s.permissions.IsListable(entry.String(), entry.file.Type == directoryType)
+}
+
+func (s *liveSource) listKeys(directory *resolvedPath) []uint64 {
+	keys := []uint64{s.userKey, protocol.NewContentKey(directory.file.Inode)}
+	if directory.file.Inode == s.ownedDirectory {
+		keys[1] = protocol.NewOwnedKey(directory.file.Inode)
+	}
+	for _, ancestor := range directory.ancestors {
+		if ancestor != rootInode {
+			keys = append(keys, protocol.NewLocationKey(ancestor))
+		}
+	}
+	return keys
+}
+
 // isRecent decides only whether to cache, so a wrong clock costs time and no coherence.
-func (c *directoryCopier) isRecent(file *protocol.FileInfo) bool {
-	return time.Duration(c.now-file.ChangedTime).Abs() < quietPeriod
+func (s *liveSource) isRecent(directory uint64, file *protocol.FileInfo) bool {
+	return directory != s.ownedDirectory && time.Duration(s.now-file.ChangedTime).Abs() < quietPeriod
 }

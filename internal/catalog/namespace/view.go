@@ -132,14 +132,18 @@ func (v *pastView) String() string {
 	return "in snapshot " + strconv.Quote(v.snapshot.Name)
 }
 
+// getGrantPath returns the path that the entry at entryPath has below root, one of grantRoots.
+func (v *pastView) getGrantPath(root, entryPath string) string {
+	if root == v.rootPath {
+		return entryPath
+	}
+	return path.Join(root, strings.TrimPrefix(entryPath, v.rootPath))
+}
+
 // isPathListable checks the grants that do not depend on the entry at entryPath.
 func (v *pastView) isPathListable(entryPath string, isDirectory bool) bool {
 	for _, root := range v.grantRoots {
-		grantPath := entryPath
-		if root != v.rootPath {
-			grantPath = path.Join(root, strings.TrimPrefix(entryPath, v.rootPath))
-		}
-		if !v.permissions.IsListable(grantPath, isDirectory) {
+		if !v.permissions.IsListable(v.getGrantPath(root, entryPath), isDirectory) {
 			return false
 		}
 	}

@@ -291,7 +291,9 @@ type ReadDirectoriesRequest struct {
 	// Set for LoadDirectories only.
 	Session uint64 `protobuf:"fixed64,5,opt,name=session,proto3" json:"session,omitempty"`
 	// If not 0, the copy of directory depends on its owned key, and stays valid across the commits with this cache_owner.
-	Owner         uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner uint64 `protobuf:"fixed64,6,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Selects a snapshot, whose copies have no keys.
+	View          *View `protobuf:"bytes,20,opt,name=view,proto3" json:"view,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,6 +368,13 @@ func (x *ReadDirectoriesRequest) GetOwner() uint64 {
 		return x.Owner
 	}
 	return 0
+}
+
+func (x *ReadDirectoriesRequest) GetView() *View {
+	if x != nil {
+		return x.View
+	}
+	return nil
 }
 
 // ReadDirectoriesResponse begins with the requested directory. It may add small directories below the others.
@@ -882,7 +891,7 @@ const file_internal_model_protocol_mount_cache_proto_rawDesc = "" +
 	"\x11CacheSubscription\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\x04R\x04keys\x12\x14\n" +
-	"\x05owner\x18\x03 \x01(\x06R\x05owner\"\xdb\x01\n" +
+	"\x05owner\x18\x03 \x01(\x06R\x05owner\"\xff\x01\n" +
 	"\x16ReadDirectoriesRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1d\n" +
 	"\n" +
@@ -891,7 +900,8 @@ const file_internal_model_protocol_mount_cache_proto_rawDesc = "" +
 	"max_length\x18\x03 \x01(\rR\tmaxLength\x125\n" +
 	"\x16prefetched_directories\x18\x04 \x03(\x04R\x15prefetchedDirectories\x12\x18\n" +
 	"\asession\x18\x05 \x01(\x06R\asession\x12\x14\n" +
-	"\x05owner\x18\x06 \x01(\x06R\x05owner\"J\n" +
+	"\x05owner\x18\x06 \x01(\x06R\x05owner\x12\"\n" +
+	"\x04view\x18\x14 \x01(\v2\x0e.cowstore.ViewR\x04view\"J\n" +
 	"\x17ReadDirectoriesResponse\x12/\n" +
 	"\x06copies\x18\x01 \x03(\v2\x17.cowstore.DirectoryCopyR\x06copies\"\x80\x02\n" +
 	"\rDirectoryCopy\x120\n" +
@@ -954,22 +964,24 @@ var file_internal_model_protocol_mount_cache_proto_goTypes = []any{
 	(*EntryChange)(nil),             // 10: cowstore.EntryChange
 	(*MarkUpdate)(nil),              // 11: cowstore.MarkUpdate
 	(*CacheMark)(nil),               // 12: cowstore.CacheMark
-	(*FileInfo)(nil),                // 13: cowstore.FileInfo
+	(*View)(nil),                    // 13: cowstore.View
+	(*FileInfo)(nil),                // 14: cowstore.FileInfo
 }
 var file_internal_model_protocol_mount_cache_proto_depIdxs = []int32{
 	0,  // 0: cowstore.CacheRenewal.kind:type_name -> cowstore.CacheRenewal.Kind
-	6,  // 1: cowstore.ReadDirectoriesResponse.copies:type_name -> cowstore.DirectoryCopy
-	13, // 2: cowstore.DirectoryCopy.directory:type_name -> cowstore.FileInfo
-	7,  // 3: cowstore.DirectoryCopy.names:type_name -> cowstore.NameRange
-	8,  // 4: cowstore.DirectoryCopy.entries:type_name -> cowstore.DirectoryEntry
-	10, // 5: cowstore.CacheUpdate.changes:type_name -> cowstore.EntryChange
-	8,  // 6: cowstore.EntryChange.entry:type_name -> cowstore.DirectoryEntry
-	12, // 7: cowstore.MarkUpdate.added_marks:type_name -> cowstore.CacheMark
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	13, // 1: cowstore.ReadDirectoriesRequest.view:type_name -> cowstore.View
+	6,  // 2: cowstore.ReadDirectoriesResponse.copies:type_name -> cowstore.DirectoryCopy
+	14, // 3: cowstore.DirectoryCopy.directory:type_name -> cowstore.FileInfo
+	7,  // 4: cowstore.DirectoryCopy.names:type_name -> cowstore.NameRange
+	8,  // 5: cowstore.DirectoryCopy.entries:type_name -> cowstore.DirectoryEntry
+	10, // 6: cowstore.CacheUpdate.changes:type_name -> cowstore.EntryChange
+	8,  // 7: cowstore.EntryChange.entry:type_name -> cowstore.DirectoryEntry
+	12, // 8: cowstore.MarkUpdate.added_marks:type_name -> cowstore.CacheMark
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_mount_cache_proto_init() }

@@ -17,11 +17,13 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// ReadOnlyFlag is the element of fuse.MountOptions.Options that makes a mount read-only.
-const ReadOnlyFlag = "ro"
-
-// SharedFlags are the elements of fuse.MountOptions.Options that admit all users, and make the kernel check them.
-var SharedFlags = []string{"allow_other", "default_permissions"}
+// The elements of fuse.MountOptions.Options that make a mount read-only, admit all users, and let the kernel
+// check modes.
+const (
+	ReadOnlyFlag          = "ro"
+	SharedFlag            = "allow_other"
+	KernelPermissionsFlag = "default_permissions"
+)
 
 var errMountInProgress = errors.New("another process is mounting it")
 
@@ -57,7 +59,7 @@ func Attach(
 	server, err := fuse.NewServer(handlers, directory, options)
 	if err != nil {
 		requirements := "fusermount3 (package fuse3) and access to /dev/fuse"
-		if slices.Contains(options.Options, SharedFlags[0]) && os.Getuid() != 0 {
+		if slices.Contains(options.Options, SharedFlag) && os.Getuid() != 0 {
 			requirements += ", and for --allow-other root or user_allow_other in /etc/fuse.conf"
 		}
 		return nil, fmt.Errorf("mount %q, which requires %s: %s", directory, requirements, strings.TrimSpace(err.Error()))

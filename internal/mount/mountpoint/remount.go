@@ -93,7 +93,7 @@ func mountBeneath(directory string, device int, options *fuse.MountOptions) erro
 	if slices.Contains(options.Options, ReadOnlyFlag) {
 		attributes |= unix.MOUNT_ATTR_RDONLY
 	}
-	for _, flag := range append([]string{ReadOnlyFlag}, SharedFlags...) {
+	for _, flag := range []string{ReadOnlyFlag, SharedFlag, KernelPermissionsFlag} {
 		if !slices.Contains(options.Options, flag) {
 			continue
 		}

@@ -39,6 +39,17 @@ run_client "get shot/copy second; get ${versions[0]#"$PEER"/} earlier"
 cmp second "$PEER/shot/copy"
 cmp earlier "${versions[0]}"
 
+# Previous Versions has the snapshots of the share's root and of a directory below it.
+"$COWSTORE" snapshot create "$ROOT" whole
+echo third > "$PEER/shot/copy"
+sleep 1 # Samba identifies a snapshot by its second.
+"$COWSTORE" snapshot create "$ROOT/shot" part
+echo fourth > "$PEER/shot/copy"
+mapfile -t times < <(run_client 'allinfo shot/copy' | grep '^@GMT-' | sort)
+test "${#times[@]}" = 2
+run_client "get shot/${times[0]}/copy whole; get shot/${times[1]}/copy part"
+test "$(cat whole part)" = $'second\nthird'
+
 ln -s "$LOCAL/first" "$PEER/outside"
 if run_client 'get outside'; then exit 1; fi
 rm "$PEER/outside"
