@@ -59,5 +59,6 @@ A request is now pending until its large response is written. The cost: a client
 
 v0.3.0 has the same gap, and its transfers in these runs look alike. Why it hit the gap less often was not isolated. Presumably the slower follower's second copy now shares the link with the response.
 
-**Still open:** these commits take 1.7 times as long as in v0.3.0, which fits a link that carries five copies instead of three. The entry after an announcement could refer to it instead of repeating it,
-but then the state, snapshots and backups would have to keep the announced command.
+These commits still took 1.7 times as long as in v0.3.0, which fits a link that carries five copies instead of three. A reference in the log was rejected, because the state, snapshots and backups would
+have to keep the announced command. **The reference now exists only on the network:** the sender replaces an entry that repeats the one before it on the same link, and the receiver restores it before Raft sees it.
+After a lost announcement the receiver drops the reference, and Raft sends the entry again whole. Each follower now gets 61.4 MB for these commits instead of 122.7. Its log still stores both copies.

@@ -39,6 +39,7 @@ type Replica struct {
 	images      *imageServer
 
 	reads, leaderReads readBarrier
+	receivedEntry      previousEntry
 
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Engine
