@@ -43,7 +43,7 @@ var mutants = []struct{ name, file, original, replacement string }{
 		"creation-ignores-mark", copiesFile, "if change.Before.GetType() ==",
 		"if change.Before == nil || change.After.GetType() == directoryType { continue }; if change.Before.GetType() ==",
 	},
-	{"grant-ignores-mark", copiesFile, "[]uint64{c.userKey, ", "[]uint64{"},
+	{"grant-ignores-mark", copiesFile, "[]uint64{s.userKey, ", "[]uint64{"},
 	{"hidden-entry-is-absent", cacheFile, "entry == nil && hidesEntries", "entry == nil && hidesEntries && false"},
 	{"copy-without-lease", holderFile, "s != nil && startTime < s.leaseEnd", "s != nil"},
 	{"lapsed-grant-covers-call", holderFile, "awaited == nil || startTime >=", "" +
