@@ -42,6 +42,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	ctx = t.joinOperation(ctx)
 	permit := t.client.limiter.ForceAcquire()
 	permit.ReleaseWhenShed(t.upload.Operation)
+	t.turns.commitPermit = permit
 	t.reservation.Release()
 	result, err := t.commitOperations(ctx)
 	if errors.Is(err, errcode.PermissionDenied) && slices.ContainsFunc(t.listFiles(), (*File).hasBase) {
@@ -50,7 +51,9 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 			result, err = t.commitOperations(ctx)
 		}
 	}
-	t.client.finishPermit(permit, t.upload.GetOfferedBytes(), targetCommitLatency, err)
+	if t.turns.commitPermit != nil {
+		t.client.finishPermit(permit, t.upload.GetOfferedBytes(), targetCommitLatency, err)
+	}
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -37,6 +38,9 @@ type turnState struct {
 	expiredCount int
 	// hasSlowRebase means that repeating a whole rebase might outlast its turn.
 	hasSlowRebase bool
+	// commitPermit is that of the running Commit, until it first waits for a turn. The wait is no sign of overload, and
+	// must not hold back the client's other operations.
+	commitPermit *admission.Permit
 }
 
 // WaitForTurn waits behind the other writers that compete for the existing file at path. Their commits then wait for
@@ -84,6 +88,7 @@ func (t *Transaction) startExtendingTurns(ctx context.Context) {
 	scheduler, request := t.client.options.scheduler, &protocol.WaitForTurnRequest{Transaction: uint64(t.ID())}
 	ctx, t.turns.stopExtending = scheduler.WithTimeout(ctx, outage.Timeout)
 	t.turns.grantedAt = scheduler.Now()
+	t.upload.Operation.ClearLateness()
 	scheduler.Go(func() {
 		for sched.Sleep(ctx, scheduler, turnExtensionInterval) == nil {
 			// A turn that is lost costs another attempt.
@@ -155,6 +160,10 @@ func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, err
 func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []string) (bool, error) {
 	t := f.transaction
 	request := t.newTurnRequest(f.options.path, additionalPaths)
+	if permit := t.turns.commitPermit; permit != nil {
+		permit.Release()
+		t.turns.commitPermit = nil
+	}
 	request.BlockIndexes = f.writer.ListWrittenLeaves(ctx)
 	current, err := pollForTurn(func() (*session.Pin, error) {
 		return t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {

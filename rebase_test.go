@@ -197,3 +197,24 @@ func TestTurnsAfterTheFirstReadNoTreeNode(t *testing.T) {
 		client.RequireContent("/hot", expected)
 	})
 }
+
+func TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient(t *testing.T) {
+	const writerCount = 24
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		client.PutFile("/hot", clienttest.GenerateBlocks(0, writerCount))
+		delayUploads(client, 200*time.Millisecond)
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		for index := range writerCount {
+			writers.Go(func() {
+				for seed := range byte(4) {
+					client.CommitEdit("/hot", index, clienttest.GenerateBlocks(1+seed, 1), cowstore.Rebase())
+				}
+			})
+		}
+		time.Sleep(10 * time.Second)
+		startTime := time.Now()
+		client.RequireContent("/a", original)
+		require.Zero(t, time.Since(startTime))
+	})
+}

@@ -34,3 +34,9 @@ current root leads to, so a copy can neither forge nor reveal anything. A node t
 | grant the next turn when a commit is proposed | saves the log's round, about a third of what is left. The next commit would have to name a version that does not exist yet |
 
 **What stands in the way of more** is a durable put and a durable log entry, one after the other.
+
+## The wait counted as overload
+
+3,000 writers on 500 clients made 40 commits a second at a load average of 70 to 100, and none failed. But some were overtaken by 7 s, and the breakdown put that time in no call.
+A commit held a permit of its client's concurrency limit while it waited for its turn, and its latency then lowered that limit. So a client's reads of other files waited too: for 4.2 s in
+`TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient`. The commit now returns the permit when it joins the queue. A holder whose first steps were slow is no longer demoted as late, because all others wait for it.

@@ -137,6 +137,13 @@ func (o *Operation) IsLate() bool {
 	return o.isLate && o.transferredBytes < TransferSize
 }
 
+// ClearLateness makes the operation prompt again, because others now wait for it.
+func (o *Operation) ClearLateness() {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.isLate = false
+}
+
 // HasExpired reports whether the next refusal of a request is final.
 func (o *Operation) HasExpired() bool {
 	remaining, isLimited := o.getRemainingTime()
