@@ -13,7 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
-	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
@@ -54,27 +53,6 @@ func (f *Forwarder) ObserveHealth(health *protocol.ServerHealth) {
 	defer table.mutex.Unlock()
 	table.downAddresses = slices.Sorted(slices.Values(health.GetDownAddresses()))
 	table.downStores = slices.Sorted(slices.Values(health.GetDownStores()))
-}
-
-// Descent is the paths below a node that a Forwarder's caller will follow. The server that has the node adds those of
-// their nodes that it has in memory, which saves a round trip for each level.
-type Descent struct {
-	Paths *protocol.Descent
-	// AddNode receives each added node that matches its pointer, before the Load ends. It may be called concurrently.
-	AddNode func(block.Pointer, tree.Node)
-}
-
-// acceptNodes takes nodes only of partition, whose member has sent them.
-func (d *Descent) acceptNodes(partition block.PartitionID, nodes []*protocol.StoredNode) {
-	for _, stored := range nodes {
-		pointer, err := block.DecodePointer(stored.Pointer)
-		if err != nil || pointer.ID.Partition != partition || pointer.Verify(stored.Content) != nil {
-			continue
-		}
-		if node, err := tree.DecodeNode(stored.Content); err == nil {
-			d.AddNode(pointer, node)
-		}
-	}
 }
 
 // StartNodeLoad is Client.StartLoad for a tree node. It ignores descent, which may be nil, if the node is loading.

@@ -25,6 +25,25 @@ func (t Tree) LoadNode(ctx context.Context, pointer block.Pointer, level int) (N
 		return Node{}, nil
 	}
 	node, err := t.Loader.LoadNode(ctx, t.Family, pointer)
+	return t.checkNode(node, err, pointer, level)
+}
+
+// PathLoader is a Loader that can get the further nodes of a path together with its next one.
+type PathLoader interface {
+	LoadNodeOfPath(ctx context.Context, root Root, path Path) (Node, error)
+}
+
+func (t Tree) loadNodeOfPath(ctx context.Context, path Path) (Node, error) {
+	loader, ok := t.Loader.(PathLoader)
+	if !ok || path.HasEnded() {
+		return t.LoadNode(ctx, path.Pointer, path.Level)
+	}
+	node, err := loader.LoadNodeOfPath(ctx, t.Root, path)
+	return t.checkNode(node, err, path.Pointer, path.Level)
+}
+
+// checkNode takes the result of a Loader for pointer.
+func (t Tree) checkNode(node Node, err error, pointer block.Pointer, level int) (Node, error) {
 	if err != nil {
 		return Node{}, err
 	}
@@ -52,7 +71,7 @@ func (t Tree) LoadLeaf(ctx context.Context, index uint64) (Node, error) {
 		return newSingleSlotLeaf(Slot{Pointer: pointer}), nil
 	}
 	for span := t.computeSpan(level); ; level-- {
-		node, err := t.LoadNode(ctx, pointer, level)
+		node, err := t.loadNodeOfPath(ctx, Path{pointer, level, index})
 		if err != nil || level == 1 {
 			return node, err
 		}
