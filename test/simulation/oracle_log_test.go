@@ -111,6 +111,7 @@ func (l *logOracle) beginEra(machine *state.Machine, retainedIndex uint64) {
 	l.entries[index], l.lastIndex = logEntry{applyTime: l.Now()}, index
 	l.recordMetadata(metadata)
 	l.namespace.rollBackHistory(retainedIndex)
+	l.snapshots.dropLostSnapshots(retainedIndex)
 	l.protection.skipEras(block.GetEra(index) - block.GetEra(retainedIndex))
 	l.isMarking = false
 }

@@ -163,6 +163,8 @@ func (p *protectionOracle) refresh() {
 	for _, root := range readReference(p.reference, listUnpurgedVersions) {
 		version := p.loadVersion(root.Version, root.Root)
 		version.seenIndex = index
+		p.countEventIf(p.Now() > version.retainUntil+2*time.Hour && p.snapshots.findHolder(version.id) != 0,
+			eventSnapshotOutlastsRetention)
 		p.extendProtection(version.blocks)
 	}
 	p.unpurgedVersions = slices.DeleteFunc(p.unpurgedVersions, func(version *versionRecord) bool {
@@ -226,6 +228,9 @@ func (p *protectionOracle) listPins(version *versionRecord) []*pinRecord {
 func (p *protectionOracle) recordPurge(version *versionRecord) {
 	if p.Now() < version.retainUntil {
 		p.Failf("promise 4: version %d was purged before its retention ends at time=%s", version.id, version.retainUntil)
+	}
+	if holder := p.snapshots.findHolder(version.id); holder != 0 {
+		p.Failf("promise 3: version %d was purged while snapshot %d had it", version.id, holder)
 	}
 	for _, pin := range p.listPins(version) {
 		if !p.hasLostLease(pin) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -23,16 +24,19 @@ import (
 
 // The IDs of the log entries that the oracle decodes. They are part of the stored format.
 const (
-	commandOpenLease     = 10
-	commandRenewLease    = 11
-	commandBatch         = 230
-	commandReleaseLease  = 12
-	commandCommit        = 20
-	commandCommitPatches = 21
-	commandFinishClone   = 32
-	commandBeginCycle    = 64
-	commandRecordShard   = 66
-	commandRaiseLevel    = 170
+	commandOpenLease      = 10
+	commandRenewLease     = 11
+	commandBatch          = 230
+	commandReleaseLease   = 12
+	commandCommit         = 20
+	commandCommitPatches  = 21
+	commandFinishClone    = 32
+	commandBeginCycle     = 64
+	commandRecordShard    = 66
+	commandRetireVersions = 201
+	commandCreateSnapshot = 202
+	commandRemoveSnapshot = 203
+	commandRaiseLevel     = 170
 )
 
 // oracle checks the promises. It sees each committed log entry, each executed request and each change of a store's
@@ -45,6 +49,7 @@ type oracle struct {
 	storage    *storageOracle
 	namespace  *namespaceOracle
 	locks      *lockOracle
+	snapshots  *snapshotOracle
 
 	// isMarking and markStartTime serve only to count races.
 	isMarking     bool
@@ -58,6 +63,7 @@ func newOracle(recorder *recorder, level feature.Level) *oracle {
 	}
 	o.log.lastIndex, _ = o.reference.machine.GetApplied()
 	o.protection = newProtectionOracle(o)
+	o.snapshots = &snapshotOracle{oracle: o, records: map[uint64]*snapshotRecord{}}
 	o.storage = &storageOracle{
 		oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{},
 		putKeys: map[block.StoreID][]block.Key{},
@@ -113,9 +119,15 @@ func (o *oracle) observeCommand(index uint64, command []byte) {
 		o.protection.checkSources(knownCount, batch.Request, batch.Patches)
 	case commandFinishClone:
 		clone := decodeMessage[catalogpb.FinishDirectoryClone](body)
-		o.namespace.checkEntry(loggedAttempt{
-			clone.Caller.User, clone.Request.Attempt, o.namespace.clones[clone.Request.Path],
-		})
+		attempt := clone.Request.Attempt
+		subject := cmp.Or(o.namespace.intents[attempt.Transaction], o.namespace.clones[clone.Request.Path])
+		o.namespace.checkEntry(loggedAttempt{clone.Caller.User, attempt, subject})
+	case commandRetireVersions:
+		o.snapshots.observeRetirement(decodeMessage[catalogpb.RetireVersions](body))
+	case commandCreateSnapshot:
+		o.snapshots.observeCreation(index, decodeMessage[catalogpb.CreateSnapshot](body))
+	case commandRemoveSnapshot:
+		o.snapshots.observeRemoval(decodeMessage[catalogpb.RemoveSnapshot](body))
 	case commandBeginCycle, commandRecordShard:
 		o.observeMarking()
 	case commandRaiseLevel:

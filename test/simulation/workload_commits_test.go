@@ -331,8 +331,8 @@ func (c *commit) restoreVersion() error {
 }
 
 // pickClone returns the path of a directory clone, which may have been removed or may never have committed.
-func (c *commit) pickClone() string {
-	return fmt.Sprintf("%s/%d", cloneDirectory, c.Random.IntN(max(len(c.oracle.namespace.clones), 1)))
+func (o *operation) pickClone() string {
+	return fmt.Sprintf("%s/%d", cloneDirectory, o.Random.IntN(max(len(o.oracle.namespace.clones), 1)))
 }
 
 func (c *commit) removeDirectory() error {

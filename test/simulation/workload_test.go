@@ -53,6 +53,14 @@ var operations = []action[func(*operation) error]{
 	{"clone a directory", 1, (*operation).cloneDirectory},
 	{"read a retained version", 2, (*operation).readRetainedVersion},
 	{"read a hot block", 1, (*operation).readHotBlock},
+	{"move a directory", 1, newCommitOperation((*commit).moveDirectory)},
+	{"take a snapshot", 3, requireLevel3((*operation).createSnapshot)},
+	{"remove a snapshot", 1, requireLevel3((*operation).removeSnapshot)},
+	{"read a snapshot", 3, useSnapshot((*operation).readPast)},
+	{"restore from a snapshot", 1, useSnapshot((*operation).restorePast)},
+	{"read a past time", 1, useTime((*operation).readPast)},
+	{"purge", 1, requireLevel3((*operation).purgePath)},
+	{"read the log", 1, requireLevel3((*operation).readLog)},
 }
 
 // contendedOperations are the only ones in a burst with a hot path.
