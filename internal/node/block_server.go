@@ -82,6 +82,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		GetIdentities: func() *protocol.IdentityList { return filter.identities.Load() },
 	})
 	filter = installRemoteRevocationFilter(&mux, options.Catalog)
+	filter.addProxySource(caller, options.Catalog)
 	metricSource := metrics.NewBlockServerSource(server)
 	storeCount := int64(len(node.Stores))
 	cacheSize := storeCount * store.GetHeapCacheSize(int64(node.CacheSize)/storeCount)

@@ -45,8 +45,14 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 	// A proxy runs only at this level.
 	getLevel := func() feature.Level { return feature.Level3 }
 	registerProgramHandler(&mux, getLevel)
+	var filter *revocationFilter
+	rpc.Handle(&mux, protocol.GetProxyRevocations, func(
+		context.Context, *protocol.Empty,
+	) (*protocol.RevocationList, error) {
+		return &protocol.RevocationList{CredentialIds: filter.list.Load().GetCredentialIds()}, nil
+	})
 	mux.Wrap(WrapHandler)
-	filter := installRemoteRevocationFilter(&mux, catalog)
+	filter = installRemoteRevocationFilter(&mux, catalog)
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: getLevel, QueuedRequestCount: proxy.MaxQueuedRequestCount},
 		newHTTPTask(node.Node, protocol.ProxyRole, &mux, registration.checkReadiness, metrics.NewProxySource(server)),

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
@@ -37,11 +38,15 @@ type revocationFilter struct {
 	changed sched.Signal
 	// identities is nil until a catalog replica has sent them.
 	identities atomic.Pointer[protocol.IdentityList]
+	// askProxies adds to relayed, which is nil while the source answers.
+	askProxies func(context.Context)
+	relayed    atomic.Pointer[protocol.RevocationList]
 }
 
 // installRevocationFilter puts a revocationFilter in front of every handler that mux has.
 func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationFilter {
 	filter := &revocationFilter{source: source, changed: sched.NewSignal(), waitForChange: waitForPoll}
+	filter.askProxies = func(context.Context) {}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			if proxy, isForwarded := rpc.GetProxy(ctx); isForwarded {
@@ -113,7 +118,7 @@ func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) erro
 	if list == nil {
 		return errNotFetched
 	}
-	return list.CheckPeer(peer)
+	return cmp.Or(list.CheckPeer(peer), f.relayed.Load().CheckPeer(peer))
 }
 
 func (f *revocationFilter) checkProxy(proxy rpc.Peer) error {
@@ -175,10 +180,13 @@ func containsName(sortedNames []string, peer rpc.Peer) bool {
 func (f *revocationFilter) Run(ctx context.Context) {
 	request := &protocol.ListRevocationsRequest{}
 	for ctx.Err() == nil {
-		if err := f.fetchRevocations(ctx, request); err != nil {
+		stopTimer := sched.RunAfter(sched.System, relayDelay, func() { f.askProxies(ctx) })
+		err := f.fetchRevocations(ctx, request)
+		if stopTimer(); err != nil {
 			slog.Debug("fetch revoked credentials", "error", err)
 			waitForPoll(ctx)
 		} else {
+			f.relayed.Store(nil)
 			f.waitForChange(ctx)
 		}
 	}

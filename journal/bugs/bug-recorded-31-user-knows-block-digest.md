@@ -7,3 +7,8 @@ Collected from the journal by a model: A known digest reads its block without a 
 No fix was attempted in code. A block has no path, and clones share it, so a server can check only a capability that the catalog issued
 with the version. Released clients send none, so requiring one needs a feature level that refuses them (U8). It would also have to expire
 to cover the script's case, which ends the reads of an open version (GO2) during a catalog outage.
+
+**Considered again at feature level 3, and not coded.** A capability need not expire. The catalog could sign the user, the family and the revision with each lookup, and servers already get each user's last
+loss of a grant with the revocations, so they could refuse an older signature. But it has to pass through every request for a block, the relays, and the proxies' shared downloads and cache, which would need the signing key.
+Each loss of any grant would also make all of the user's open files fetch a new one, and end those that were deleted or moved meanwhile. It would close the script's case, and not the confirmation of a guess within a family.
+Proxies alone are no remedy, since clients also reach block servers directly.

@@ -12,3 +12,7 @@ revoke` could wait for the servers, but must also work without them.
 
 In the script, no node that knows of the revocation runs when the servers resume. They are as in a plain catalog outage, so only that
 refusal could pass it.
+
+**Narrowed with proxies.** A server whose fetch is unanswered for 0.5 s asks two proxies, and also refuses the users in their lists. That needs no trust: the list admits nobody, is not saved,
+and is dropped at the catalog's next answer. The script passed with it, and `TestBlockServerWithoutACatalogLearnsARevocationFromAProxy` is its regression test. The script now
+runs without proxies, for the case that remains, in which no running node knows of the revocation.

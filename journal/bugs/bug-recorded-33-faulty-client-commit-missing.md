@@ -15,3 +15,6 @@ each new data block in a server's index, before the proposal. The script passed.
 It was not merged. Every user's commit would depend on the catalog's reads from block servers, and hold one of the leader's admission slots meanwhile, so slow block servers could stall
 all commits (B12). That comes from reading: a simulation with the change timed out on an overloaded machine, and so showed nothing. The attempt also did not cover merges,
 or the wait for the verification of a large new file. The bug needs a faulty client, whereas that risk needs only load.
+
+**Considered again at feature level 3, and not coded.** Stores could sign receipts, so that the catalog reads nothing. A receipt for the root proves only the root. To cover the tree, a store would have to accept a node only with
+the receipts of its new children, so a publish would write its levels one after another: a round trip for each, on the main job's path. A proxy cannot vouch for a tree either, since large and direct puts bypass it.

@@ -15,6 +15,9 @@ var (
 	AwaitCredits = rpc.NewMethod[CreditWindows, CreditWindows](301, "AwaitCredits", rpc.RoleServer, rpc.KindProxy)
 	// ProbeProxy is answered by a proxy at once.
 	ProbeProxy = rpc.NewMethod[ProxyProbe, ProxyHealth](302, "ProbeProxy", rpc.RoleUser, rpc.AllKinds...)
+	// GetProxyRevocations returns the credential IDs that a proxy refuses.
+	GetProxyRevocations = rpc.NewMethod[Empty, RevocationList](303,
+		"GetProxyRevocations", rpc.RoleServer, rpc.KindBlockServer)
 )
 
 // TopicOption modifies a Topic.

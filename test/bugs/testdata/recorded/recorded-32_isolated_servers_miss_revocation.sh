@@ -1,8 +1,8 @@
 #!/bin/bash
-# Trigger: a user is revoked while the block servers are paused. They resume while the catalog is down.
+# Trigger: a user is revoked while the block servers are paused. They resume while the catalog is down, without proxies.
 # Expected (A8): they refuse the user. In the control they are not paused.
 source "$(dirname "$(realpath "$0")")/../common.sh"
-start_cluster --set lease_ttl=5m
+start_cluster --proxies 0 --set lease_ttl=5m
 head -c 16M /dev/urandom | cowstore put - /scene && cowstore user add artist --output artist.toml && cowstore grant artist read / ||
   report_setup_error "cannot create the file and the user"
 start_mount a --config artist.toml --cache-size 0 --timeout 10s
