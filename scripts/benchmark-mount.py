@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Times saves and small files through a mount of a temporary dev cluster, which takes up to 8 GB of TMPDIR.
 
-Usage: scripts/benchmark-mount.py COWSTORE_BINARY [saves] [large] [small] [locks]
-Prints the median milliseconds for each file. The binary may be of any release.
+Usage: scripts/benchmark-mount.py COWSTORE_BINARY [saves] [large] [small] [locks] [snapshot]
+Prints the median milliseconds for each file. The binary may be of any release, except for the snapshot.
 """
 
 import collections
@@ -56,17 +56,52 @@ def measure_saves(size, count):
                 run_command(BINARY, *label.split(), "source", f"/{size}/put{index}")
 
 
-def measure_small_files(file_count=100):
+def measure_small_files(file_count=1000):
+    """Also times one commit, which bounds the others."""
     os.mkdir("small")
     for index in range(file_count):
-        Path(f"small/{index}").write_bytes(os.urandom(4 * KIB))
+        Path(f"small/{index}").write_bytes(os.urandom(16 * KIB))
         os.utime(f"small/{index}", (1e9, 1e9))
-    for _ in range(3):
-        with measure_time("rsync -a", file_count):
-            run_command("rsync", "-a", "small", "mount/")
-        run_command("diff", "-r", "small", "mount/small")
-        with measure_time("rm -rf", file_count):
-            run_command("rm", "-rf", "mount/small")
+    directory = Path("mount/frames").absolute()
+    directory.mkdir()
+    with measure_time("create", file_count):
+        for index in range(file_count):
+            with measure_time("create: open"):
+                descriptor = os.open(directory / f"frame.{index:05}.exr", os.O_WRONLY | os.O_CREAT | os.O_TRUNC)
+            with measure_time("create: write"):
+                os.write(descriptor, os.urandom(4 * KIB))
+            with measure_time("create: close"):
+                os.close(descriptor)
+    descriptor = os.open(directory / "frame.00000.exr", os.O_RDONLY)
+    for index in range(200):
+        with measure_time("one commit (fchmod)"):
+            os.fchmod(descriptor, 0o600 + index % 2)
+    os.close(descriptor)
+    with measure_time("rm -r", file_count):
+        run_command("rm", "-r", directory)
+    with measure_time("rsync -a", file_count):
+        run_command("rsync", "-a", "small", Path("mount").absolute())
+    run_command("diff", "-r", "small", "mount/small")
+
+
+def measure_snapshot(file_count=10_000):
+    deep_path = "a/b/c/d/e/f/g/file"
+    for path in [deep_path, *(f"frames/frame.{index:05}.exr" for index in range(file_count))]:
+        Path("show", path).parent.mkdir(parents=True, exist_ok=True)
+        Path("show", path).touch()
+    Path("show/large").write_bytes(b"".join(os.urandom(MIB) for _ in range(1024)))
+    run_command(BINARY, "put", "-r", "show", "/show")
+    run_command(BINARY, "snapshot", "create", "/show", "measured")
+    for label, flags in ("live", []), ("snapshot", ["--snapshot", "measured"]):
+        with mount_store(label, "--root", "/show", *flags):
+            for state in "cold", "warm":
+                with measure_time(f"{label}: ls -l of {file_count} files, {state}"):
+                    run_command("ls", "-l", f"{label}/frames")
+            with measure_time(f"{label}: 1000 stat calls at depth 8", 2):
+                run_command("stat", *[f"{label}/{deep_path}"] * 2000)
+            with measure_time(f"{label}: read of 1 GiB"):
+                run_command("dd", f"if={label}/large", "bs=1M", "status=none")
+            run_command("cmp", "show/large", f"{label}/large")
 
 
 def take_shared_locks(path, lock_count):
@@ -96,9 +131,9 @@ def measure_publishes(locker_count):
 
 
 @contextlib.contextmanager
-def mount_store(directory):
+def mount_store(directory, *flags):
     os.mkdir(directory)
-    command = [BINARY, "mount", directory, "--recovery-directory", "."]
+    command = [BINARY, "mount", directory, "--recovery-directory", ".", *flags]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
         try:
             while not os.path.ismount(directory):
@@ -115,6 +150,8 @@ def run_workloads(names):
             measure_saves(size, count)
     if "small" in names:
         measure_small_files()
+    if "snapshot" in names:
+        measure_snapshot()
     if "locks" in names:
         measure_publishes(0)
         measure_publishes(4)
