@@ -115,8 +115,8 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 			return result, err
 		}
 	}
-	if len(t.lease.UnlockedNames) > 0 {
-		// A merge request has no such condition.
+	if len(t.lease.UnlockedNames) > 0 && t.lease.Level < feature.Level3 {
+		// The leader may ignore that condition of a merge request.
 		return t.commitStalePatch(ctx, file)
 	}
 	if t.hasAdditionalUploads && file.options.allowsGrowth && file.writer.IsMovableAppend(ctx) {
@@ -138,7 +138,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	patch.UploadedBytes = file.writer.GetUploadedBytes()
 	result, err := t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt, request.AdditionalTransactions = request.Attempt, nil
-		patch.Path = file.options.path
+		patch.Path, patch.UnlockedNames = file.options.path, request.UnlockedNames
 		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
 	})

@@ -46,8 +46,8 @@ func (l *NameLock) Close() error { return l.lock.Close() }
 
 // RequireUnlockedName makes Commit fail with ErrLocked if another client has a NameLock on name in the directory with
 // that inode or, if name is empty, on any name in it.
-// An edit with Merge or MergeAppends is then rebased by the client, which moves no append. CommitDirectoryClone fails
-// with fs.ErrInvalid.
+// Below feature level 3, an edit with Merge or MergeAppends is then rebased by the client, which moves no append.
+// CommitDirectoryClone fails with fs.ErrInvalid.
 func (t *Transaction) RequireUnlockedName(directory uint64, name string) error {
 	return t.modify(func() error {
 		t.lease.UnlockedNames = append(t.lease.UnlockedNames, &protocol.DirectoryName{Directory: directory, Name: name})

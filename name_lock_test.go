@@ -33,6 +33,21 @@ func TestContendedMergeRequiresItsUnlockedNames(t *testing.T) {
 	})
 }
 
+func TestAppendThatRequiresAnUnlockedNameIsMoved(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		directory := client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Mkdir("/d") })
+		transaction, _ := client.BeginEdit("/a", len(original)/blockSize, patchA, cowstore.MergeAppends())
+		require.NoError(t, transaction.RequireUnlockedName(directory.Inode, "name"))
+		client.CommitEdit("/a", len(original)/blockSize, patchB)
+		result, err := transaction.Commit(t.Context())
+		require.NoError(t, err)
+		require.EqualValues(t, len(patchB), result.AppendShift)
+		client.RequireContent("/a", original, patchB, patchA)
+		other := cluster.Dial(t)
+		require.NoError(t, getError(other.TryLockName(t.Context(), directory.Inode, "name", cowstore.LockExclusive)))
+	})
+}
+
 func TestDirectoryCloneRefusesUnlockedNames(t *testing.T) {
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		directory := client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Mkdir("/d") })

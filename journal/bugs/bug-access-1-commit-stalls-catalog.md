@@ -20,3 +20,6 @@ entries until, as the leader, it has scanned its state and found none (`TestCost
 Cost: the leader executes large commits twice, the first time outside the apply loop. Beside costly entries they are not
 pipelined.
 Each process that leads scans the entries once, which takes minutes for 100 million (estimated).
+
+**At feature level 3,** apply charges those reads itself (`TestAttributesThatArriveBeforeTheLogEntryCountAgainstACommit`). The lock and the scan are gone, and the first execution
+remains only for level 2. So until `upgrade finalize`, a concurrent rename can again put a costly entry under a commit that has passed.

@@ -1,6 +1,6 @@
 # access-13: A quota refuses a commit that lowers its sum, if it uses an inode path
 
-Status: open
+Status: fixed
 
 The tester of access control, a model, found it. The quota's initial usage is measured when the inode path is resolved,
 after an earlier rename has lowered it.
@@ -18,3 +18,6 @@ classes and trees were equal; the remaining case still shows.
 
 **Second look,** without code. An operation that the leader inserted to measure those quotas would add an entry to the logged result, so `Resolve` would return entries that do not
 match the client's operations. Proposing the inode path as an absolute one would write to the wrong place after a concurrent rename. Both are worse than the refusal.
+
+**Fix.** At feature level 3, a commit with an inode path measures the quotas at and below each removed path and each source of a rename before that operation
+(`TestCommitThatEmptiesAQuotaFromAbovePassesWithAnInodePath`). The leader converts sources only below that level.

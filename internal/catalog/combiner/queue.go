@@ -29,14 +29,20 @@ type patch struct {
 	refusal  *protocol.CommitResult
 	outcome  namespace.Outcome
 	answered chan struct{}
+	// releaseNames may be nil.
+	releaseNames func()
 }
 
 // setOutcome answers the request, unless outcome is undecided.
 func (p *patch) setOutcome(outcome namespace.Outcome) {
 	p.outcome = outcome
-	if p.isAnswered() {
-		close(p.answered)
+	if !p.isAnswered() {
+		return
 	}
+	if p.releaseNames != nil {
+		p.releaseNames()
+	}
+	close(p.answered)
 }
 
 func (p *patch) isAnswered() bool { return p.outcome.Result != nil || p.outcome.Err != nil }

@@ -19,6 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -48,6 +49,8 @@ type Options struct {
 	// HoldTurn waits for a turn among the writers that compete for path, if there are any or if isRequired. Without
 	// turns, back-to-back batches would starve strict writers, and one fast writer would void every batch.
 	HoldTurn func(ctx context.Context, path string, isRequired bool) (done func())
+	// GateNames is that of namespace.Options.
+	GateNames func(ctx context.Context, lease uint64, names []*protocol.DirectoryName) (done func(), refusal, err error)
 }
 
 // Statistics counts a Service's work since it was created.
@@ -142,8 +145,12 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 		return nil, err
 	}
 	queued := &patch{request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{})}
+	if err := s.gateNames(ctx, queued); err != nil {
+		return nil, err
+	}
 	wasIdle, err := term.queues.addPatch(path, queued)
 	if err != nil {
+		queued.setOutcome(namespace.Outcome{Err: err})
 		return nil, err
 	}
 	if wasIdle {
@@ -156,6 +163,20 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 		return nil, errcode.OutcomeUnknown.Errorf("the request ended while its patch for %q was queued", path)
 	}
 	return queued.outcome.Result, queued.outcome.Err
+}
+
+// gateNames keeps the patch's unlocked names from being locked until it is answered, or else sets its refusal.
+func (s *Service) gateNames(ctx context.Context, gated *patch) error {
+	request := gated.request
+	if len(request.UnlockedNames) == 0 {
+		return nil
+	}
+	lease := block.TransactionID(request.Attempt.Transaction).Lease()
+	done, cause, err := s.options.GateNames(ctx, uint64(lease), request.UnlockedNames)
+	if gated.releaseNames, request.UnlockedNames = done, nil; cause != nil {
+		gated.refusal = &protocol.CommitResult{Refusal: protocol.EncodeError(cause)}
+	}
+	return err
 }
 
 // drainQueue is the only goroutine that works on path. Another path of the same file competes with it for turns.

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -37,6 +38,8 @@ func executeCommit(
 	slices.Sort(editor.transactions)
 	slices.Sort(editor.coauthors)
 	editor.coauthors = slices.Compact(editor.coauthors)
+	editor.quotas.measuresRemovals = editor.level >= feature.Level3 &&
+		slices.ContainsFunc(request.Operations, hasInodePath)
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
 	for _, operation := range request.Operations {
 		editor.quotas.addOperation(tx, operation)

@@ -135,12 +135,13 @@ func (e *editor) resolveOperation(operation *protocol.Operation) (*resolvedPath,
 	}
 	if rename := operation.GetRename(); rename != nil {
 		rename.SourcePath, err = expandPath(e.tx, e.permissions, rename.SourcePath)
-		e.quotas.addPath(e.tx, rename.SourcePath, false)
+		e.quotas.addPath(e.tx, rename.SourcePath, e.quotas.measuresRemovals)
 	}
 	return target, err
 }
 
-// convertRenameSources gives each rename that precedes an inode path an equivalent source that starts at the root's
+// convertRenameSources replaces affectedQuotas.measuresRemovals below feature level 3.
+// It gives each rename that precedes an inode path an equivalent source that starts at the root's
 // inode. resolveOperation then measures the source's quotas before the rename lowers them, and not when the later
 // operation first affects them.
 func convertRenameSources(operations []*protocol.Operation) {

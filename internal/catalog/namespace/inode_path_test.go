@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -60,13 +61,30 @@ func TestInodePathHasTheGrantsAndQuotasOfItsCurrentPath(t *testing.T) {
 	alice.requireCommit(newRename(directory+"a", "/a"), newCreate(directory+"b", 9))
 }
 
+func TestCommitThatEmptiesAQuotaFromAbovePassesWithAnInodePath(t *testing.T) {
+	root := limits.JoinInodePath(rootInode, "")
+	for _, parent := range []string{"/show", root + "show"} {
+		for _, removal := range []*protocol.Operation{newRemove(parent, true), newRename(parent, "/archive")} {
+			alice := newFixture(t).newClient("alice")
+			alice.requireCommit(newCreate("/show/shot/a", 1000))
+			alice.setQuota("/show/shot", 100)
+			alice.requireRefusal(errcode.QuotaExceeded, removal, newCreate(root+"show/shot/note", 1001))
+			alice.requireCommit(removal, newCreate(root+"show/shot/note", 200))
+		}
+	}
+}
+
 func TestCommitThatLowersAQuotaPassesWithAnInodePath(t *testing.T) {
-	alice := newFixture(t).newClient("alice")
+	requireLoweredQuotaPasses(newFixtureAtLevel(t, feature.Level2).newClient("alice"))
+	requireLoweredQuotaPasses(newFixture(t).newClient("alice"))
+}
+
+func requireLoweredQuotaPasses(alice *client) {
 	directory := limits.JoinInodePath(alice.requireCommit(newMakeDirectory("/show")).Inode, "")
 	alice.requireCommit(newCreate("/show/a", 500), newCreate("/show/b", 500))
 	alice.setQuota("/show", 100)
 	alice.requireRefusal(errcode.QuotaExceeded, newRename("/show/a", "/archive/a"), newCreate(directory+"note", 501))
 	alice.requireRefusal(errcode.NotFound, newRename("/show/absent/a", "/archive/a"), newCreate(directory+"note", 0))
 	alice.requireCommit(newRename("/show/a", "/archive/a"), newCreate(directory+"note", 1))
-	require.Equal(t, []string{"/show/b", "/show/note"}, alice.listTree("/show"))
+	require.Equal(alice.t, []string{"/show/b", "/show/note"}, alice.listTree("/show"))
 }

@@ -105,6 +105,9 @@ type affectedQuotas struct {
 	quotas       []*affectedQuota
 	quotasByPath map[string]*affectedQuota
 	budget       *workBudget
+	// measuresRemovals is for a commit with inode paths, whose quotas are known only after the earlier operations. Those
+	// that a removal or a rename lowers are then measured before it.
+	measuresRemovals bool
 }
 
 type affectedQuota struct {
@@ -117,7 +120,10 @@ type affectedQuota struct {
 func (a *affectedQuotas) addOperation(reader state.Reader, operation *protocol.Operation) {
 	// The frequent kinds cannot link a directory, so they skip the scan.
 	a.addPath(reader, operation.Path,
-		operation.GetWrite() == nil && operation.GetClone() == nil && operation.GetRemove() == nil)
+		operation.GetWrite() == nil && operation.GetClone() == nil && (operation.GetRemove() == nil || a.measuresRemovals))
+	if rename := operation.GetRename(); rename != nil && a.measuresRemovals {
+		a.addPath(reader, rename.SourcePath, true)
+	}
 }
 
 // addPath ignores an inode path.

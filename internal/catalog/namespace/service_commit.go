@@ -34,7 +34,9 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 	if err != nil {
 		return nil, err
 	}
-	convertRenameSources(request.Operations)
+	if s.options.Database.GetLocalLevel() < feature.Level3 {
+		convertRenameSources(request.Operations)
+	}
 	result, err = s.proposeCommit(ctx, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
 	if omittedCount > 0 && err == nil {
 		result.OmittedDeletionCount = uint64(omittedCount)

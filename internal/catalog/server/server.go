@@ -244,6 +244,7 @@ func New(options Options) *Server {
 		TokenKey:       options.TokenKey,
 		ReportReplicas: options.Log.ReportStatus,
 		HoldTurn:       server.turns.HoldTurn,
+		GateNames:      server.Locks.GateNames,
 		Caller:         options.Caller,
 	})
 	server.Access.WaitForAuthorizedWork = server.Combiner.WaitForProposals

@@ -1026,6 +1026,8 @@ type MergeRequest struct {
 	// As in WriteFile.
 	BaseChecksum  uint64 `protobuf:"fixed64,8,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
 	UploadedBytes uint64 `protobuf:"varint,9,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
+	// As in CommitRequest, from feature level 3 on.
+	UnlockedNames []*DirectoryName `protobuf:"bytes,10,rep,name=unlocked_names,json=unlockedNames,proto3" json:"unlocked_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1121,6 +1123,13 @@ func (x *MergeRequest) GetUploadedBytes() uint64 {
 		return x.UploadedBytes
 	}
 	return 0
+}
+
+func (x *MergeRequest) GetUnlockedNames() []*DirectoryName {
+	if x != nil {
+		return x.UnlockedNames
+	}
+	return nil
 }
 
 // CloneDirectoryRequest copies a directory as of one catalog revision. The destination must be absent.
@@ -1329,7 +1338,7 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointer\"\xcb\x02\n" +
+	"\apointer\x18\x03 \x01(\fR\apointer\"\x8b\x03\n" +
 	"\fMergeRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12!\n" +
@@ -1339,7 +1348,9 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\x12#\n" +
 	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\x12#\n" +
 	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\x12%\n" +
-	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\"\xcc\x01\n" +
+	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\x12>\n" +
+	"\x0eunlocked_names\x18\n" +
+	" \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\"\xcc\x01\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +
@@ -1417,13 +1428,14 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	25, // 21: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
 	9,  // 22: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
 	12, // 23: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 24: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	26, // 25: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 24: cowstore.MergeRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	9,  // 25: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	26, // 26: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }
