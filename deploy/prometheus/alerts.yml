@@ -27,14 +27,14 @@ groups:
 
       # This covers every cause that no other rule names. The delay outlasts the restart of a machine.
       - alert: CowstoreUnhealthy
-        expr: max(cowstore_cluster_healthy) == 0
+        expr: max(cowstore_cluster_healthy) == 0 unless max(cowstore_cluster_node_maintenance) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: The cluster has been unhealthy for 15 minutes. `cowstore status` shows the cause and the remedy.
 
       - alert: CowstoreNodeDown
-        expr: max by (name, role) (cowstore_cluster_node_up) == 0
+        expr: max by (name, role) (cowstore_cluster_node_up) == 0 unless max by (name, role) (cowstore_cluster_node_maintenance) == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -46,8 +46,22 @@ groups:
         annotations:
           summary: Store {{ $labels.directory }} on {{ $labels.instance }} has failed. Replace the disk with `cowstore store remove` and `store add`.
 
+      - alert: CowstoreStoreSlow
+        expr: max(cowstore_cluster_alerts{alert="store_slow"})
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: A disk is much slower than the others. `cowstore store ls` names it.
+
+      - alert: CowstoreRepairPaused
+        expr: max(cowstore_cluster_alerts{alert="repair_paused"})
+        for: 6h
+        labels: {severity: warning}
+        annotations:
+          summary: Repair has been paused for six hours. Run `cowstore repair resume`.
+
       - alert: CowstoreUnderReplicated
-        expr: max(cowstore_cluster_under_replicated_blocks) > 0
+        expr: max(cowstore_cluster_under_replicated_blocks) > 0 unless max(cowstore_cluster_node_maintenance) == 1
         for: 30m
         labels: {severity: warning}
         annotations:

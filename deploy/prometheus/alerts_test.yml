@@ -203,3 +203,48 @@ tests:
           - exp_labels: {severity: warning, instance: b1}
             exp_annotations:
               summary: The certificate of b1 expires in 10 days. Run `cowstore renew-certificate` with its node.toml.
+
+  # Maintenance silences its own node, and the alerts that any stopped node raises, until it ends.
+  - interval: 1m
+    input_series:
+      - {series: 'cowstore_cluster_node_up{name="b1", role="block-server"}', values: '0x60'}
+      - {series: 'cowstore_cluster_node_maintenance{name="b1", role="block-server"}', values: '1x40 0x20'}
+      - {series: 'cowstore_cluster_node_up{name="b2", role="block-server"}', values: '0x35 1x25'}
+      - {series: 'cowstore_cluster_node_maintenance{name="b2", role="block-server"}', values: '0x60'}
+      - {series: 'cowstore_cluster_healthy', values: '0x60'}
+      - {series: 'cowstore_cluster_under_replicated_blocks', values: '5x60'}
+    alert_rule_test:
+      - {alertname: CowstoreUnhealthy, eval_time: 35m}
+      - {alertname: CowstoreUnderReplicated, eval_time: 35m}
+      - alertname: CowstoreNodeDown
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: {severity: warning, name: b2, role: block-server}
+            exp_annotations:
+              summary: Node b2 is down. Start it.
+      - alertname: CowstoreNodeDown
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: {severity: warning, name: b1, role: block-server}
+            exp_annotations:
+              summary: Node b1 is down. Start it.
+
+  - interval: 1m
+    input_series:
+      - {series: 'cowstore_cluster_alerts{alert="store_slow"}', values: '1x400'}
+      - {series: 'cowstore_cluster_alerts{alert="repair_paused"}', values: '1x400'}
+    alert_rule_test:
+      - {alertname: CowstoreStoreSlow, eval_time: 20m}
+      - alertname: CowstoreStoreSlow
+        eval_time: 40m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A disk is much slower than the others. `cowstore store ls` names it.
+      - {alertname: CowstoreRepairPaused, eval_time: 5h}
+      - alertname: CowstoreRepairPaused
+        eval_time: 370m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: Repair has been paused for six hours. Run `cowstore repair resume`.

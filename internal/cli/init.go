@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
@@ -55,10 +54,10 @@ func registerMetricsFlag(command *cobra.Command, address *string) {
 }
 
 func newInitCommand(app *application) *cobra.Command {
-	var directory string
-	var options provision.ClusterOptions
+	var directory, inventoryPath string
+	var options provision.InventoryOptions
 	command := &cobra.Command{
-		Use:   "init --dir DIRECTORY --catalog NAME=HOST:PORT...",
+		Use:   "init --dir DIRECTORY (--inventory FILE | --catalog NAME=HOST:PORT...)",
 		Short: "Create a cluster for real machines, or the configuration of a new node",
 		Long: `Create a cluster for real machines in DIRECTORY:
 
@@ -67,11 +66,20 @@ func newInitCommand(app *application) *cobra.Command {
   NAME/           for each catalog replica, its node.toml and its bootstrapped data directory
 
 Move each NAME/ to its machine and run ` + "`cowstore catalog run --config NAME/node.toml`" + ` there.
-Then add block servers with ` + "`cowstore init block-server`, and proxies with `cowstore init proxy`.",
+Then add block servers with ` + "`cowstore init block-server`, and proxies with `cowstore init proxy`." + `
+
+--inventory creates every node at once or, in an existing cluster, the new ones. Each line of FILE is
+
+  catalog|block-server|proxy  NAME  HOST[:PORT]  RACK  [STORE[=CAPACITY]]...`,
 		Example: "  cowstore init --dir studio --catalog c1=10.0.0.1:7400 --catalog c2=10.0.0.2:7400 --catalog " +
 			"c3=10.0.0.3:7400",
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return app.createCluster(directory, options) },
+		RunE: func(*cobra.Command, []string) error {
+			if len(options.Catalogs) == 0 {
+				return app.applyInventory(directory, inventoryPath, options)
+			}
+			return app.createCluster(directory, options.ClusterOptions)
+		},
 	}
 	registerDirectoryFlag(command, &directory)
 	registerCreationFlags(command, &options.Settings, &options.Insecure)
@@ -84,8 +92,14 @@ Then add block servers with ` + "`cowstore init block-server`, and proxies with 
 			options.Catalogs = append(options.Catalogs, provision.NodeOptions{Name: name, Address: address})
 			return nil
 		})
-	_ = command.MarkFlagRequired("catalog")
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "`FILE` that lists the nodes, or - for stdin")
+	command.Flags().BoolVar(&options.HasPublicMetrics, "public-metrics", false,
+		"with --inventory, serve each node's metrics on all of its addresses, at its port plus 2000")
 	registerMetricsFlag(command, &options.MetricsAddress)
+	command.MarkFlagsOneRequired("catalog", "inventory")
+	command.MarkFlagsMutuallyExclusive("catalog", "inventory")
+	command.MarkFlagsMutuallyExclusive("catalog", "public-metrics")
+	command.MarkFlagsMutuallyExclusive("metrics-address", "public-metrics")
 	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory),
 		newInitProxyCommand(app, &directory))
 	return command
@@ -154,10 +168,9 @@ func newInitBlockServerCommand(app *application, directory *string) *cobra.Comma
 	flags.StringVar(&server.Rack, "rack", "", "`NAME` of the rack")
 	flags.Var((*sizeFlag)(&server.CacheSize), "cache-size", "memory for caches")
 	flags.Func("store", "one disk, as `DIRECTORY[=CAPACITY]` on the server (repeatable)", func(text string) error {
-		storeDirectory, capacityText, _ := strings.Cut(text, "=")
-		capacity, err := units.ParseSize(cmp.Or(capacityText, "0"))
-		server.Stores = append(server.Stores, config.Store{Directory: storeDirectory, Capacity: config.Size(capacity)})
-		return cmp.Or(checkDirectoryFlag(storeDirectory), err)
+		store, err := provision.ParseStore(text)
+		server.Stores = append(server.Stores, store)
+		return cmp.Or(checkTrimmed("directory", store.Directory), err)
 	})
 	_ = command.MarkFlagRequired("store")
 	return command

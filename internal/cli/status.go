@@ -21,6 +21,7 @@ import (
 const (
 	maxListedNodes  = 5
 	maxListedAlerts = 5
+	maxStatusRows   = 23
 )
 
 const healthPollInterval = 250 * time.Millisecond
@@ -34,6 +35,7 @@ type statusReport struct {
 	CapacityBytes         uint64            `json:"capacity_bytes"`
 	Alerts                []*protocol.Alert `json:"alerts"`
 	Nodes                 []nodeReport      `json:"nodes"`
+	Racks                 []rackReport      `json:"racks"`
 }
 
 type nodeReport struct {
@@ -48,7 +50,7 @@ type nodeReport struct {
 }
 
 func newStatusCommand(app *application) *cobra.Command {
-	var waitsUntilHealthy bool
+	var waitsUntilHealthy, listsRacks bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, and how to fix what is wrong",
@@ -60,11 +62,16 @@ func newStatusCommand(app *application) *cobra.Command {
 			if status == nil {
 				return err
 			}
-			return cmp.Or(app.printTable(newStatusReport(status), formatStatus(status)), err)
+			report := newStatusReport(status)
+			if listsRacks {
+				return cmp.Or(app.printTable(report, formatRackTable(report.Racks)), err)
+			}
+			return cmp.Or(app.printTable(report, formatStatus(status)), err)
 		}),
 	}
 	command.Flags().BoolVar(&waitsUntilHealthy, "wait", false,
 		"wait until the cluster is healthy, and exit 1 if it is not within --timeout")
+	command.Flags().BoolVar(&listsRacks, "racks", false, "print a row for each rack instead")
 	return command
 }
 
@@ -92,6 +99,7 @@ func newStatusReport(status *protocol.ClusterStatus) statusReport {
 		CapacityBytes:         status.CapacityBytes,
 		Alerts:                append([]*protocol.Alert{}, status.Alerts...),
 		Nodes:                 []nodeReport{},
+		Racks:                 summarizeRacks(status.Nodes),
 	}
 	for _, node := range status.Nodes {
 		report.Nodes = append(report.Nodes, nodeReport{
@@ -111,7 +119,8 @@ func formatStatus(status *protocol.ClusterStatus) [][]string {
 	// Only a leader hears from the block servers.
 	if status.Leader != "" {
 		rows = append(rows, []string{"  state check:", formatStateChecks(status.Nodes)})
-		rows = append(rows, formatNodes("Block servers:", "block-server", status.Nodes)...)
+		rows = append(rows, formatNodes("Block servers:", protocol.BlockServerRole, status.Nodes)...)
+		rows = append(rows, formatRacks(summarizeRacks(status.Nodes))...)
 		if slices.ContainsFunc(status.Nodes, (*protocol.NodeStatus).IsProxy) {
 			rows = append(rows, formatNodes("Proxies:", protocol.ProxyRole, status.Nodes)...)
 		}
@@ -123,7 +132,8 @@ func formatStatus(status *protocol.ClusterStatus) [][]string {
 			},
 			[]string{"Under-replicated:", fmt.Sprintf("%d blocks", status.UnderReplicatedBlocks)})
 	}
-	return append(rows, formatAlerts(status.Alerts)...)
+	// Each alert takes two rows, and the names of the others one.
+	return append(rows, formatAlerts(status.Alerts, min(maxListedAlerts, (maxStatusRows-len(rows)-1)/2))...)
 }
 
 func formatNodes(label, role string, nodes []*protocol.NodeStatus) [][]string {
@@ -175,8 +185,8 @@ func formatCounts(countByLabel map[string]int) string {
 	return strings.Join(counts, ", ")
 }
 
-// formatAlerts shows the first alert of each kind.
-func formatAlerts(alerts []*protocol.Alert) [][]string {
+// formatAlerts shows the first alert of each of up to maxKindCount kinds.
+func formatAlerts(alerts []*protocol.Alert, maxKindCount int) [][]string {
 	var firstAlerts []*protocol.Alert
 	countByName := map[string]int{}
 	for _, alert := range alerts {
@@ -188,7 +198,7 @@ func formatAlerts(alerts []*protocol.Alert) [][]string {
 	var rows [][]string
 	var omittedNames []string
 	for index, alert := range firstAlerts {
-		if index >= maxListedAlerts {
+		if index >= maxKindCount {
 			omittedNames = append(omittedNames, alert.Name)
 			continue
 		}

@@ -69,9 +69,14 @@ func serveProfiles(ctx context.Context, node config.Node) error {
 }
 
 func getDefaultMetricsAddress(nodeAddress string) string {
+	return "127.0.0.1:" + GetDefaultMetricsPort(nodeAddress)
+}
+
+// GetDefaultMetricsPort returns the port at which the node at nodeAddress serves HTTP without a metrics_address.
+func GetDefaultMetricsPort(nodeAddress string) string {
 	_, portText, _ := net.SplitHostPort(nodeAddress) // The address has been validated.
 	port, _ := strconv.Atoi(portText)
-	return fmt.Sprint("127.0.0.1:", port+metricsPortOffset)
+	return strconv.Itoa(port + metricsPortOffset)
 }
 
 func serveHTTP(ctx context.Context, address string, handler http.Handler) error {

@@ -36,6 +36,8 @@ ssh -n root@10.0.0.1 'curl -fs http://127.0.0.1:9400/metrics' | grep 'cowstore_n
 test "$(curl -s http://10.0.0.1:9400/metrics; echo $?)" = 7
 cowstore status | grep '4 of 4 up'
 cowstore status | grep 'Proxies: *2 of 2 up'
+cowstore status | grep 'Racks: *4 of 4 without'
+test "$(wc -l < "$archive.done")" = 4
 cowstore catalog ls | grep -w c1
 
 # Every catalog machine loses its directory, and is restored as docs/operations/backup.md describes.

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -72,11 +71,11 @@ func TestAlertRules(t *testing.T) {
 	runProgram(t, exec.Command("promtool", "test", "rules", filepath.Join(filepath.Dir(rulesPath), "alerts_test.yml")))
 }
 
-// startPrometheus returns the address of a Prometheus server that scrapes every node.
+// startPrometheus returns the address of a Prometheus server that discovers every node from two catalog replicas.
 func (f *fixture) startPrometheus() string {
-	var targets []string
-	for _, target := range slices.Concat(f.listNodes(catalogRole), f.listNodes(blockServerRole)) {
-		targets = append(targets, strconv.Quote(target.MetricsAddress))
+	var sources []string
+	for _, replica := range f.listNodes(catalogRole)[:2] {
+		sources = append(sources, fmt.Sprintf("{url: 'http://%s/targets', refresh_interval: 2s}", replica.MetricsAddress))
 	}
 	address, err := devcluster.AddressSet{}.AllocateAddress()
 	require.NoError(f.t, err)
@@ -84,8 +83,8 @@ func (f *fixture) startPrometheus() string {
 		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	command.Dir, command.SysProcAttr = f.t.TempDir(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	configuration := fmt.Appendf(nil,
-		"scrape_configs: [{job_name: cowstore, scrape_interval: 2s, static_configs: [{targets: [%s]}]}]",
-		strings.Join(targets, ", "))
+		"scrape_configs: [{job_name: cowstore, scrape_interval: 2s, http_sd_configs: [%s]}]",
+		strings.Join(sources, ", "))
 	require.NoError(f.t, os.WriteFile(filepath.Join(command.Dir, "prometheus.yml"), configuration, 0o600))
 	require.NoError(f.t, command.Start())
 	f.t.Cleanup(func() { _ = command.Wait() })
@@ -143,9 +142,10 @@ func TestDashboardAndRulesOnARealPrometheus(t *testing.T) {
 		})
 	}
 	for query, expected := range map[string]int{
-		`sum(cowstore_commits_total{outcome="committed"})`: len(f.contents),
-		`count(cowstore_cluster_healthy)`:                  1,
-		`sum(cowstore_cluster_node_up)`:                    8,
+		`sum(cowstore_commits_total{outcome="committed"})`:                  len(f.contents),
+		`count(up{node=~"block-server-.*", node_role="block-server"} == 1)`: 3,
+		`count(cowstore_cluster_healthy)`:                                   1,
+		`sum(cowstore_cluster_node_up)`:                                     8,
 	} {
 		waitUntil(t, fmt.Sprint(query, " is ", expected), func() bool {
 			return slices.Equal(queryPrometheus(t, address, query), []string{fmt.Sprint(expected)})

@@ -230,6 +230,7 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			Name: server.Registration.Name, Role: protocol.BlockServerRole, Address: server.Registration.Address,
 			Up: server.Up, Current: server.Current, Rack: server.Registration.Rack,
+			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes, FailedStoreCount: int64(len(server.StoreErrors)),
 		})
 		status.UsedBytes += uint64(server.UsedBytes)
 		status.CapacityBytes += uint64(server.CapacityBytes)

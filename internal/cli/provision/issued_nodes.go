@@ -37,13 +37,9 @@ func (a *Authority) issueNode(node issuedNode, write func() error) error {
 	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX); err != nil {
 		return fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
-	others := map[string]issuedNode{}
-	for decoder := json.NewDecoder(file); decoder.More(); {
-		var other issuedNode
-		if err := decoder.Decode(&other); err != nil {
-			return fmt.Errorf("%s is damaged; correct or delete it: %w", file.Name(), err)
-		}
-		others[other.Name] = other
+	others, err := readIssuedNodes(file)
+	if err != nil {
+		return err
 	}
 	// A block server's name may be issued again for its own address. Only block servers have a machine.
 	if earlier := others[node.Name]; earlier.Machine != "" && earlier.Address != node.Address {
@@ -51,15 +47,35 @@ func (a *Authority) issueNode(node issuedNode, write func() error) error {
 			"or, if that one never ran, delete its line from %s", node.Name, earlier.Address, file.Name())
 	}
 	delete(others, node.Name)
-	for _, name := range slices.Sorted(maps.Keys(others)) {
-		if err := a.checkConflict(node, others[name]); err != nil {
-			return errcode.InvalidArgument.Errorf("node %s: %w (see %s)", node.Name, err, file.Name())
-		}
+	if err := a.checkConflicts(node, others); err != nil {
+		return errcode.InvalidArgument.Errorf("node %s: %w (see %s)", node.Name, err, file.Name())
 	}
 	if err := write(); err != nil {
 		return err
 	}
 	return json.NewEncoder(file).Encode(node)
+}
+
+// readIssuedNodes returns the last line of each name.
+func readIssuedNodes(file *os.File) (map[string]issuedNode, error) {
+	nodes := map[string]issuedNode{}
+	for decoder := json.NewDecoder(file); decoder.More(); {
+		var node issuedNode
+		if err := decoder.Decode(&node); err != nil {
+			return nil, fmt.Errorf("%s is damaged; correct or delete it: %w", file.Name(), err)
+		}
+		nodes[node.Name] = node
+	}
+	return nodes, nil
+}
+
+func (a *Authority) checkConflicts(node issuedNode, others map[string]issuedNode) error {
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		if err := a.checkConflict(node, others[name]); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (a *Authority) checkConflict(node, other issuedNode) error {

@@ -365,8 +365,12 @@ type NodeStatus struct {
 	StateCheck    string `protobuf:"bytes,6,opt,name=state_check,json=stateCheck,proto3" json:"state_check,omitempty"`
 	Rack          string `protobuf:"bytes,7,opt,name=rack,proto3" json:"rack,omitempty"`
 	InMaintenance bool   `protobuf:"varint,8,opt,name=in_maintenance,json=inMaintenance,proto3" json:"in_maintenance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These describe a block server.
+	UsedBytes        int64 `protobuf:"varint,9,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	CapacityBytes    int64 `protobuf:"varint,10,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	FailedStoreCount int64 `protobuf:"varint,11,opt,name=failed_store_count,json=failedStoreCount,proto3" json:"failed_store_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -453,6 +457,27 @@ func (x *NodeStatus) GetInMaintenance() bool {
 		return x.InMaintenance
 	}
 	return false
+}
+
+func (x *NodeStatus) GetUsedBytes() int64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetCapacityBytes() int64 {
+	if x != nil {
+		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFailedStoreCount() int64 {
+	if x != nil {
+		return x.FailedStoreCount
+	}
+	return 0
 }
 
 type ClusterStatus struct {
@@ -575,7 +600,7 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
 	"\x06remedy\x18\x03 \x01(\tR\x06remedy\x12\x1a\n" +
-	"\bcritical\x18\x04 \x01(\bR\bcritical\"\xd4\x01\n" +
+	"\bcritical\x18\x04 \x01(\bR\bcritical\"\xc8\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -586,7 +611,12 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\vstate_check\x18\x06 \x01(\tR\n" +
 	"stateCheck\x12\x12\n" +
 	"\x04rack\x18\a \x01(\tR\x04rack\x12%\n" +
-	"\x0ein_maintenance\x18\b \x01(\bR\rinMaintenance\"\x94\x02\n" +
+	"\x0ein_maintenance\x18\b \x01(\bR\rinMaintenance\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x18\t \x01(\x03R\tusedBytes\x12%\n" +
+	"\x0ecapacity_bytes\x18\n" +
+	" \x01(\x03R\rcapacityBytes\x12,\n" +
+	"\x12failed_store_count\x18\v \x01(\x03R\x10failedStoreCount\"\x94\x02\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +

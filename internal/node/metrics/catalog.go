@@ -97,9 +97,7 @@ func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
 		labeled := scrape.withLabels(prometheus.Labels{"name": member.Name, "role": member.Role})
 		addFlag(labeled, "cluster_node_up", "Whether the leader hears from the node.", member.Up)
 		addFlag(labeled, "cluster_node_current", "Whether the node has caught up.", member.Current)
-		if member.InMaintenance {
-			addFlag(labeled, "cluster_node_maintenance", "Whether the node is in maintenance.", true)
-		}
+		addFlag(labeled, "cluster_node_maintenance", "Whether the node is in maintenance.", member.InMaintenance)
 		if member.StateCheck != "" {
 			labeled = scrape.withLabels(prometheus.Labels{"name": member.Name, "result": member.StateCheck})
 			addFlag(labeled, "cluster_state_check", "Result of comparing a catalog replica's state with the others'.", true)
