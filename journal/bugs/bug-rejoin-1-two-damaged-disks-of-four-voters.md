@@ -1,6 +1,6 @@
 # rejoin-1: While one of five replicas rejoins, two damaged disks stop the catalog
 
-Status: open
+Status: fixed
 
 A model ran the consensus simulation's random tests on the seeds 1000 to 1999 of 06dfddff's consensus code. One failed, for liveness. Nothing was lost.
 
@@ -15,4 +15,6 @@ although only two of the five disks are damaged. The fault injector counts those
 **v0.3.0 has it too.** A second model scripted the sequence: keep Raft's messages from d, reboot it until it rejoins as a learner, reboot c, erase a and e, and heal the network.
 Both versions then have no leader after 60 s, and the same alert. On v0.3.0, one of the seeds 1000 to 2999 (1870) also ends in that state.
 
-**Not tried.** A rejoining replica's intact disk could count for that condition until its promotion. That needs an argument that it has forgotten no acknowledgement of the earlier membership.
+**Fix.** From feature level 3 on, [half of the voters suffice](../intact-half.md) in this case. Before `upgrade finalize` the catalog still waits for `trust-disk`.
+
+Test: `TestTwoLostDisksOfFiveRecoverWhileAThirdReplicaRejoins`, which fails without the fix. The seed passes with the fix on the code that showed it.

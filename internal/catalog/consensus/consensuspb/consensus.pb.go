@@ -140,9 +140,11 @@ type Membership struct {
 	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
 	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
 	// Empty until feature level 2, and never empty again once a block server has been listed.
-	Witnesses     []*Witness `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Witnesses []*Witness `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// A majority of the previous membership that acknowledges this entry is a majority of this one too (feature level 3).
+	KeepsMajorities bool `protobuf:"varint,4,opt,name=keeps_majorities,json=keepsMajorities,proto3" json:"keeps_majorities,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -194,6 +196,13 @@ func (x *Membership) GetWitnesses() []*Witness {
 		return x.Witnesses
 	}
 	return nil
+}
+
+func (x *Membership) GetKeepsMajorities() bool {
+	if x != nil {
+		return x.KeepsMajorities
+	}
+	return false
 }
 
 // Witness is a block server that a recovery asks for the highest committed entry. Its name identifies it.
@@ -720,9 +729,11 @@ type PollReply struct {
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsLeader   bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The disk is empty, or known to lack writes.
-	IsStale       bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStale bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// The last membership in the sender's log, committed or not. Releases before feature level 3 omit it.
+	LastMembership *Membership `protobuf:"bytes,8,opt,name=last_membership,json=lastMembership,proto3" json:"last_membership,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -802,6 +813,13 @@ func (x *PollReply) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
+}
+
+func (x *PollReply) GetLastMembership() *Membership {
+	if x != nil {
+		return x.LastMembership
+	}
+	return nil
 }
 
 type Ping struct {
@@ -1379,12 +1397,13 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12>\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
-	"membership\"\x93\x01\n" +
+	"membership\"\xbe\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.cowstore.consensus.MemberR\amembers\x129\n" +
-	"\twitnesses\x18\x03 \x03(\v2\x1b.cowstore.consensus.WitnessR\twitnesses\"K\n" +
+	"\twitnesses\x18\x03 \x03(\v2\x1b.cowstore.consensus.WitnessR\twitnesses\x12)\n" +
+	"\x10keeps_majorities\x18\x04 \x01(\bR\x0fkeepsMajorities\"K\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -1430,7 +1449,7 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1e\n" +
 	"\vold_raft_id\x18\x02 \x01(\x06R\toldRaftId\x12\x1e\n" +
-	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xe9\x01\n" +
+	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xb2\x02\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1441,7 +1460,8 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
 	"membership\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
-	"\bis_stale\x18\a \x01(\bR\aisStale\"t\n" +
+	"\bis_stale\x18\a \x01(\bR\aisStale\x12G\n" +
+	"\x0flast_membership\x18\b \x01(\v2\x1e.cowstore.consensus.MembershipR\x0elastMembership\"t\n" +
 	"\x04Ping\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x122\n" +
 	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\x12\x1b\n" +
@@ -1538,15 +1558,16 @@ var file_internal_catalog_consensus_consensuspb_consensus_proto_depIdxs = []int3
 	11, // 8: cowstore.consensus.Header.ping_reply:type_name -> cowstore.consensus.PingReply
 	4,  // 9: cowstore.consensus.Header.generations:type_name -> cowstore.consensus.Generation
 	2,  // 10: cowstore.consensus.PollReply.membership:type_name -> cowstore.consensus.Membership
-	12, // 11: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
-	13, // 12: cowstore.consensus.Health.obstacle:type_name -> cowstore.consensus.Obstacle
-	1,  // 13: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
-	15, // 14: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	2,  // 11: cowstore.consensus.PollReply.last_membership:type_name -> cowstore.consensus.Membership
+	12, // 12: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
+	13, // 13: cowstore.consensus.Health.obstacle:type_name -> cowstore.consensus.Obstacle
+	1,  // 14: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
+	15, // 15: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_consensus_consensuspb_consensus_proto_init() }

@@ -84,7 +84,17 @@ func (m *Membership) Replace(index uint64, address string, replacements ...*Memb
 
 // HasQuorum reports whether a majority of the voters match.
 func (m *Membership) HasQuorum(matches func(*Member) bool) bool {
-	voterCount, matchCount := 0, 0
+	voterCount, matchCount := m.countVoters(matches)
+	return matchCount > voterCount/2
+}
+
+// IntersectsEveryQuorum reports whether at least half of the voters match.
+func (m *Membership) IntersectsEveryQuorum(matches func(*Member) bool) bool {
+	voterCount, matchCount := m.countVoters(matches)
+	return matchCount > 0 && 2*matchCount >= voterCount
+}
+
+func (m *Membership) countVoters(matches func(*Member) bool) (voterCount, matchCount int) {
 	for _, member := range m.GetMembers() {
 		if member.IsVoter() {
 			voterCount++
@@ -93,7 +103,7 @@ func (m *Membership) HasQuorum(matches func(*Member) bool) bool {
 			}
 		}
 	}
-	return matchCount > voterCount/2
+	return voterCount, matchCount
 }
 
 // BuildConfState returns Raft's form of the membership.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // MaxMemberCount bounds the number of catalog replicas.
@@ -196,6 +197,7 @@ func (c *membershipChanger) proposeMembership(
 	changeType raftpb.ConfChangeType, raftID uint64, next *consensuspb.Membership, complete func(error),
 ) {
 	n := c.engine
+	next.KeepsMajorities = n.fence.level >= feature.Level3 && keepsMajorities(n.storage.membership, next)
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &raftID, Context: consensuspb.MustMarshal(next)}
 	proposal := Proposal{Command: consensuspb.MustMarshal(change), Complete: func(_ any, err error) {
 		if err != nil {
@@ -208,6 +210,13 @@ func (c *membershipChanger) proposeMembership(
 	n.proposals.membershipIndex = next.Index
 	n.proposals.pendingSize += entryOverhead + len(proposal.Command)
 	n.proposals.appendProposals(raftpb.EntryConfChange.Enum(), []Proposal{proposal})
+}
+
+// keepsMajorities is false for a promotion and a demotion. A replaced Raft ID acknowledges nothing more.
+func keepsMajorities(previous, next *consensuspb.Membership) bool {
+	return next.Find(func(member *consensuspb.Member) bool {
+		return previous.FindByRaftID(member.RaftId).IsVoter() != member.IsVoter()
+	}) == nil
 }
 
 // applyMembershipChanges passes applied changes to Raft, and makes their commit index durable.

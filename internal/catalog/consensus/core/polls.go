@@ -47,6 +47,7 @@ func (x *pollExchange) handlePoll(p *peer, poll *consensuspb.Poll) {
 		reply := &consensuspb.PollReply{
 			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
 			Membership: n.storage.getCommittedMembership(), IsLeader: n.election.isLeader(), IsStale: n.fence.isStale,
+			LastMembership: n.storage.getLastMembership(),
 		}
 		n.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}})
 	}})

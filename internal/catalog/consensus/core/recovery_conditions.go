@@ -40,12 +40,10 @@ func (r *recovery) listSilentMembers() []string {
 
 // checkIntactMajority requires a disk in every majority that may have committed an entry.
 func (r *recovery) checkIntactMajority() *consensuspb.Obstacle {
-	if r.membership.HasQuorum(r.isIntact) {
+	if r.membership.HasQuorum(r.isIntact) || r.isIntactHalfSufficient() {
 		return nil
 	}
-	names := r.membership.ListNames(func(member *consensuspb.Member) bool {
-		return member.IsVoter() && !r.isIntact(member)
-	})
+	names := r.listDamagedVoters()
 	obstacle := &consensuspb.Obstacle{
 		Description: "because half or more of the voters have an empty or old disk: " + strings.Join(names, ", "),
 		Remedy:      diskRemedy,
@@ -54,6 +52,32 @@ func (r *recovery) checkIntactMajority() *consensuspb.Obstacle {
 		obstacle.OverrideCommand = "cowstore catalog restore BACKUP --dir DIRECTORY"
 	}
 	return obstacle
+}
+
+func (r *recovery) listDamagedVoters() []string {
+	return r.membership.ListNames(func(member *consensuspb.Member) bool { return member.IsVoter() && !r.isIntact(member) })
+}
+
+// isIntactHalfSufficient covers a group in which half of the voters and a learner have an intact disk. Those voters
+// have every entry that a majority of this membership has committed. Unlike more than half, they need not have what a
+// majority of the previous or the next membership has, so both are checked too (journal/intact-half.md).
+func (r *recovery) isIntactHalfSufficient() bool {
+	last := r.findLastMembership()
+	if len(r.membership.ListNames(r.isIntact)) <= len(r.listDamagedVoters()) || last.GetIndex() < r.membership.GetIndex() {
+		return false
+	}
+	// A leader proposes a change only once it has applied the previous one, and so counts no earlier majority.
+	excludesPrevious := last.Index > r.membership.Index || r.membership.KeepsMajorities
+	return excludesPrevious && r.membership.IntersectsEveryQuorum(r.isIntact) && last.IntersectsEveryQuorum(r.isIntact)
+}
+
+// findLastMembership returns the last one in the highest log, or nil if its replica has not reported that.
+func (r *recovery) findLastMembership() *consensuspb.Membership {
+	_, _, source := r.round.summarizeReplies(0, r.engine.storage.getEnd())
+	if source == "" {
+		return r.engine.storage.getLastMembership()
+	}
+	return r.round.replies[source].LastMembership
 }
 
 func (r *recovery) getHighestEnd() position {

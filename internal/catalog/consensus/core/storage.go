@@ -176,10 +176,14 @@ func (s *storage) getCommittedMembership() *consensuspb.Membership {
 	return membership
 }
 
+func (s *storage) getLastMembership() *consensuspb.Membership {
+	_, membership := splitEntries(s.getEntries(s.applied.index, s.getEnd().index), s.membership)
+	return membership
+}
+
 // mayHaveMember reports whether the committed membership, or the last one in the log, lists name.
 func (s *storage) mayHaveMember(name string) bool {
-	_, last := splitEntries(s.getEntries(s.applied.index, s.getEnd().index), s.membership)
-	return last.FindByName(name) != nil || s.getCommittedMembership().FindByName(name) != nil
+	return s.getLastMembership().FindByName(name) != nil || s.getCommittedMembership().FindByName(name) != nil
 }
 
 func (s *storage) measureAppliedEntries() int {
