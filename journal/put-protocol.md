@@ -58,6 +58,20 @@ The last needs 48 MiB less, but spreads a file of 100 MB to 2 GB over up to twic
 `cowstore put` on real processes, on a 32-core VM beside other tests, took 150 MiB. It reached 367, 388 and 454 MB/s over 10 Gbit/s, which misses
 the target, and 91%, 91% and 82% of 1 Gbit/s. Four patches of 100 bytes over 1 Gbit/s took 60 to 80 ms.
 
+### Reaching 800 MB/s
+
+A batch spends 7 ms on the link and about 130 on its disks, so the rate is the memory in flight over that time. One file of 2 GiB, one run each:
+
+| MB/s | 6 disks | 36 | 120 |
+| --- | --- | --- | --- |
+| 12 batches of 8 MiB | 145 | 559 | 647 |
+| 18 of 8 MiB | | 657 | 898 |
+| 24 of 4 MiB after the first 32 MiB | 145 | 597 | 923 |
+| 24 of 4 MiB after the first 256 MiB (chosen) | | 637 | 872 |
+
+More memory would take a command from 150 to 200 of its 256 MiB. The chosen row leaves files of up to 256 MiB in as few partitions as before. 36 disks cannot
+reach the target: with two seeks for each batch, three copies allow about 800 MB/s if no disk is ever idle.
+
 ## The client's queue
 
 `studio` on six modelled hard disks for 8 s, with 32 clients and a timeout of 3 s for each request. The disks were always busy, and

@@ -30,8 +30,8 @@ The first ten were in `blockio`.
 | 17 | the accept throttle | a limit on handshakes in progress |
 | 18 | the circuit breaker of batch jobs | kept; no client's read or write uses it |
 
-So this is one policy, but not one mechanism. A deadline still belongs to a request and its retries, and not to a whole operation: a
-publish can take several timeouts, unless its context has a deadline.
+So this is one policy, but not one mechanism. [An operation's timeout](operation-timeout.md) and [a window that follows the network](block-path-overload.md) came later, and
+replace parts of what follows.
 
 **Deleting 1 to 4** took the slowest operation of 10,000 clients that start at once from 40 s to 7.5 s, and none finished late (10 cores of a
 shared 32-core VM, one run).

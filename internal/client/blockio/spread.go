@@ -9,10 +9,11 @@ import (
 )
 
 const (
-	// Batches from minSpreadSize on avoid the stores of the last spreadDistance, which share a reader's window with them.
-	minSpreadSize  = 8 << 20
-	spreadDistance = 12
-	candidateCount = 64
+	// Batches from minSpreadSize on avoid the stores of the last minSpreadDistance batches or spreadBytes, which are in
+	// flight together with them.
+	minSpreadSize, spreadBytes = 4 << 20, 96 << 20
+	minSpreadDistance          = 12
+	candidateCount             = 64
 )
 
 // storeSpreader puts neighbouring batches of a large upload on different disks, so that they are written and read in
@@ -60,7 +61,7 @@ func (s *storeSpreader) recordBatch(batch *Batch) {
 		s.idleAt = map[uint64]int{}
 	}
 	for _, member := range batch.route.GetMembers() {
-		s.idleAt[member.Store] = max(s.idleAt[member.Store], s.batchCount) + spreadDistance
+		s.idleAt[member.Store] = max(s.idleAt[member.Store], s.batchCount) + max(minSpreadDistance, spreadBytes/batch.size)
 	}
 	s.batchCount++
 }

@@ -29,7 +29,7 @@ func TestSpreaderSeparatesNeighboursAndKeepsShares(t *testing.T) {
 		require.Positive(t, unusedCounts[chosen])
 		require.LessOrEqual(t, unusedCounts[chosen], candidateCount)
 		unusedCounts[chosen]--
-		spreader.recordBatch(&Batch{route: routes[chosen], size: minSpreadSize})
+		spreader.recordBatch(&Batch{route: routes[chosen], size: spreadBytes / minSpreadDistance})
 		previous = chosen
 	}
 	require.Less(t, repeatCount, 10, "67 of the draws are expected to repeat the previous one")

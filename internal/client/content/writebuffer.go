@@ -18,9 +18,9 @@ const (
 	// A large write changes partition after this many blocks or bytes, whichever is less.
 	maxBatchBlocks = 4
 	maxBatchSize   = block.MaxSize
-	// After streamingSize bytes, a batch has at most streamingBatchSize, so that the same memory keeps more disks busy.
-	// A shorter file stays in fewer partitions, of which a failure is less likely to lose one.
-	streamingSize, streamingBatchSize = 32 << 20, 8 << 20
+	// The batch size halves after streamingSize and again after longStreamingSize bytes, so that the same memory keeps
+	// more disks busy. A shorter file stays in fewer partitions, of which a failure is less likely to lose one.
+	streamingSize, longStreamingSize = 32 << 20, 256 << 20
 	// A write of up to one batch or this many bytes is a small commit: it is sent at flush, together with its nodes.
 	smallCommitSize = 1 << 20
 	// A file has at most this many blocks or bytes being uploaded before its writes wait.
@@ -84,10 +84,14 @@ func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree) *wri
 }
 
 func (b *writeBuffer) getBatchLength() int {
-	if b.draft.uploadedBytes.Load() >= streamingSize {
-		return min(maxBatchBlocks, max(1, streamingBatchSize/b.base.BlockSize))
+	batchSize := maxBatchSize
+	switch uploadedBytes := b.draft.uploadedBytes.Load(); {
+	case uploadedBytes >= longStreamingSize:
+		batchSize /= 4
+	case uploadedBytes >= streamingSize:
+		batchSize /= 2
 	}
-	return min(maxBatchBlocks, maxBatchSize/b.base.BlockSize)
+	return min(maxBatchBlocks, max(1, batchSize/b.base.BlockSize))
 }
 
 func (b *writeBuffer) isSmallCommit(blocks []*dirtyBlock) bool {
