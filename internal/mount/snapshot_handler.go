@@ -102,9 +102,11 @@ func (h *snapshotHandler) lookUpSnapshot(index *snapshotNode, name string, out *
 	if !exists {
 		return os.ErrNotExist
 	}
-	n := &snapshotNode{key: snapshotNodeKey{index.id, name}, tree: index.index.newTree(name, snapshot)}
+	n := &snapshotNode{key: snapshotNodeKey{index.id, name}}
 	if known := h.nodes.findNode(n.key); known != nil && known.tree.snapshotID == snapshot.ID {
 		n.tree = known.tree
+	} else if n.tree, err = index.index.openTree(h.ctx, name, snapshot); err != nil {
+		return err
 	}
 	opened, err := n.tree.acquire(h.ctx)
 	if err != nil {

@@ -71,13 +71,17 @@ func (h *snapshotHandler) ReleaseDir(in *fuse.ReleaseIn) { h.listings.indexes.re
 // listIndex omits the snapshots in which the index's directory is absent or unreadable.
 func (h *snapshotHandler) listIndex(n *snapshotNode) ([]fuse.DirEntry, error) {
 	snapshots, err := n.index.listSnapshots(h.ctx)
+	rootPath, pathError := n.index.findDirectoryPath(h.ctx)
+	if err := cmp.Or(err, pathError); err != nil {
+		return nil, err
+	}
 	names := slices.Sorted(maps.Keys(snapshots))
 	entries := make([]fuse.DirEntry, len(names))
 	var checks errgroup.Group
 	checks.SetLimit(maxConcurrentCheckCount)
 	for position, name := range names {
 		checks.Go(func() error {
-			opened, err := n.index.openEntry(h.ctx, snapshots[name])
+			opened, err := n.index.openEntry(h.ctx, snapshots[name], rootPath)
 			if err == nil {
 				number := h.getInodeNumber(opened.getID(), opened.root.Identity)
 				entries[position] = fuse.DirEntry{Name: name, Mode: syscall.S_IFDIR, Ino: number}
@@ -89,7 +93,7 @@ func (h *snapshotHandler) listIndex(n *snapshotNode) ([]fuse.DirEntry, error) {
 			return err
 		})
 	}
-	err = cmp.Or(err, checks.Wait())
+	err = checks.Wait()
 	return slices.DeleteFunc(entries, func(entry fuse.DirEntry) bool { return entry.Name == "" }), err
 }
 

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // snapshotIdleTimeout is how long a live mount holds a snapshot after its last use. The kernel may keep the inodes for
@@ -65,7 +67,8 @@ func (t *snapshotTree) acquire(ctx context.Context) (opened *openedSnapshot, err
 	defer t.mutex.Unlock()
 	if t.opened == nil {
 		if t.opened, err = t.reopen(ctx); err != nil {
-			return nil, err
+			// The kernel would keep an absence for ever.
+			return nil, replaceError(err, os.ErrNotExist, syscall.ESTALE)
 		}
 	}
 	t.userCount++
@@ -123,13 +126,16 @@ func (x *snapshotIndex) listSnapshots(ctx context.Context) (map[string]cowstore.
 	return snapshots, nil
 }
 
-// openEntry fails with os.ErrNotExist if snapshot is gone, or has no directory at the path of the index's.
-func (x *snapshotIndex) openEntry(ctx context.Context, snapshot cowstore.Snapshot) (*openedSnapshot, error) {
+func (x *snapshotIndex) findDirectoryPath(ctx context.Context) (string, error) {
 	directory, err := x.client.Stat(ctx, cowstore.JoinInodePath(x.directory, ""))
-	if err != nil {
-		return nil, err
-	}
-	opened, err := openSnapshot(ctx, x.client, snapshot.Path, snapshot.Name, directory.Path)
+	return directory.Path, err
+}
+
+// openEntry fails with os.ErrNotExist if snapshot is gone, or has no directory at rootPath.
+func (x *snapshotIndex) openEntry(
+	ctx context.Context, snapshot cowstore.Snapshot, rootPath string,
+) (*openedSnapshot, error) {
+	opened, err := openSnapshot(ctx, x.client, snapshot.Path, snapshot.Name, rootPath)
 	if err == nil && opened.getID() != snapshot.ID {
 		opened.view.Close()
 		return nil, os.ErrNotExist
@@ -137,27 +143,21 @@ func (x *snapshotIndex) openEntry(ctx context.Context, snapshot cowstore.Snapsho
 	return opened, wrapError(err, cowstore.ErrNotDirectory, os.ErrNotExist)
 }
 
-// newTree returns the closed tree of snapshot. It never changes its root, even if the live directory is renamed.
-func (x *snapshotIndex) newTree(name string, snapshot cowstore.Snapshot) *snapshotTree {
-	var rootInode uint64
-	reopen := func(ctx context.Context) (*openedSnapshot, error) {
-		if rootInode != 0 {
-			// The snapshot's directory may have moved.
-			snapshots, err := x.listSnapshots(ctx)
-			if err != nil || snapshots[name].ID != snapshot.ID {
-				return nil, cmp.Or(err, cowstore.ErrStale)
-			}
-			snapshot = snapshots[name]
-		}
-		opened, err := x.openEntry(ctx, snapshot)
-		if err != nil {
-			return nil, err
-		}
-		if rootInode = cmp.Or(rootInode, opened.root.Inode); opened.root.Inode != rootInode {
-			opened.view.Close()
-			return nil, cowstore.ErrStale
-		}
-		return opened, nil
+// openTree opens the entry name, which is snapshot. The tree keeps its root if the live directory is renamed.
+func (x *snapshotIndex) openTree(ctx context.Context, name string, snapshot cowstore.Snapshot) (*snapshotTree, error) {
+	rootPath, err := x.findDirectoryPath(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return &snapshotTree{snapshotID: snapshot.ID, reopen: reopen}
+	tree := &snapshotTree{snapshotID: snapshot.ID}
+	tree.reopen = func(ctx context.Context) (*openedSnapshot, error) {
+		snapshots, err := x.listSnapshots(ctx)
+		if err != nil || snapshots[name].ID != snapshot.ID {
+			return nil, cmp.Or(err, cowstore.ErrStale)
+		}
+		moved := snapshots[name]
+		return x.openEntry(ctx, moved, limits.ReplacePathPrefix(rootPath, snapshot.Path, moved.Path))
+	}
+	tree.opened, err = x.openEntry(ctx, snapshot, rootPath)
+	return tree, err
 }

@@ -144,6 +144,8 @@ func testSnapshotGrants(t *testing.T, m *mount) {
 	configPath := path.Join(t.TempDir(), "reader.toml")
 	m.cluster.MustRun(t, "user", "add", "snapshot-reader", "--output", configPath)
 	m.cluster.MustRun(t, "grant", "snapshot-reader", "read", m.root+"/open")
+	// The catalog now has copies with all entries.
+	m.startPeer("--snapshot", "approved").runScript("ls -R")
 	const check = `ls; cat open/file; echo; cat secret/file || true`
 	const expected = "open\nopen\ncat: secret/file: Permission denied"
 	require.Equal(t, expected, m.startPeer("--snapshot", "approved", "--config", configPath).runScript(check))

@@ -43,6 +43,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	proxyHost := fmt.Sprintf("127.68.%d.%d", os.Getpid()>>8&0xff, os.Getpid()&0xff)
 	f.runCommands(current, fmt.Sprintf("init proxy p1 --dir . --address %s:7420 --metrics-address %[1]s:0", proxyHost))
 	const runProxy = "proxy run --config p1/node.toml"
+	f.requireFailure(current, "mount "+t.TempDir()+" --allow-other", exitFailure, "requires feature level 3")
 	for _, commandLine := range []string{runProxy, "log /", "config set direct_transfer_size=1MiB"} {
 		f.requireFailure(current, commandLine, exitFailure, "requires feature level 3.*cowstore upgrade finalize")
 	}

@@ -83,12 +83,10 @@ func (s *Service) ReadDirectories(
 			return nil, err
 		}
 		copier := &directoryCopier{source: source}
-		if directory := copier.resolveInode(request.Directory); directory != nil {
-			copier.copySubtree(directory, request.FirstName, int(min(max(request.MaxLength, 1), pageEntryCount)), true)
+		maxLength := int(min(max(request.MaxLength, 1), pageEntryCount))
+		if copier.addSubtree(subtreeRequest{request.Directory, request.FirstName, maxLength, true}) {
 			for _, inode := range request.PrefetchedDirectories {
-				if directory := copier.resolveInode(inode); directory != nil {
-					copier.copySubtree(directory, "", maxPrefetchedLength, false)
-				}
+				copier.addSubtree(subtreeRequest{inode: inode, maxLength: maxPrefetchedLength})
 			}
 		}
 		return &protocol.ReadDirectoriesResponse{Copies: copier.copies}, nil
@@ -114,7 +112,7 @@ func (s *Service) loadDirectorySource(
 ) (directorySource, error) {
 	permissions := access.LoadPermissions(reader, peer)
 	if request.View != nil {
-		return loadSnapshotSource(reader, permissions, request.View)
+		return s.loadSnapshotSource(reader, permissions, request.View)
 	}
 	source := &liveSource{
 		reader: reader, permissions: permissions, userKey: protocol.NewUserKey(peer.Name),

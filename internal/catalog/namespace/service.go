@@ -59,6 +59,7 @@ type Service struct {
 	options  Options
 	counters counters
 	origins  originCache
+	subtrees *subtreeCache
 	// cloneRuns maps a cloneKey to its *cloneRun.
 	cloneRuns    sync.Map
 	abandoned    *abandonedTransactions
@@ -71,7 +72,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	return &Service{
 		options: options, abandoned: newAbandonedTransactions(), allocations: newAllocationReports(),
-		removalClock: removalClock{latest: map[block.LeaseID]removalTime{}},
+		removalClock: removalClock{latest: map[block.LeaseID]removalTime{}}, subtrees: newSubtreeCache(),
 	}
 }
 

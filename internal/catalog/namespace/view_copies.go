@@ -13,9 +13,13 @@ import (
 )
 
 // snapshotSource is the directorySource of a snapshot.
-type snapshotSource struct{ view *pastView }
+type snapshotSource struct {
+	view       *pastView
+	snapshotID uint64
+	cache      *subtreeCache
+}
 
-func loadSnapshotSource(
+func (s *Service) loadSnapshotSource(
 	reader state.Reader, permissions access.Permissions, view *protocol.View,
 ) (snapshotSource, error) {
 	if view.Snapshot == 0 {
@@ -23,7 +27,7 @@ func loadSnapshotSource(
 		return snapshotSource{}, errcode.InvalidArgument.Errorf("ReadDirectories requires the view of a snapshot")
 	}
 	loaded, err := loadView(reader, permissions, view)
-	return snapshotSource{loaded}, err
+	return snapshotSource{view: loaded, snapshotID: view.Snapshot, cache: s.subtrees}, err
 }
 
 // findDirectory follows the past locations up to the snapshot's root. The entries on the way back decide the result.
