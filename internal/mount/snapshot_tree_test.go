@@ -14,7 +14,8 @@ import (
 )
 
 func TestLiveMountReleasesAnIdleSnapshot(t *testing.T) {
-	clienttest.RunWithFile(t, "/show/shot/file", nil, func(t *testing.T, c *clienttest.Cluster, writer *clienttest.Client) {
+	const filePath = "/show/shot/file"
+	clienttest.RunWithFile(t, filePath, nil, func(t *testing.T, c *clienttest.Cluster, writer *clienttest.Client) {
 		client := c.Dial(t)
 		root, err := client.Stat(t.Context(), "/show/shot")
 		require.NoError(t, err)
