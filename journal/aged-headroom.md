@@ -7,7 +7,20 @@ copies about four times that. Every clone of the file repeated this.
 | --- | --- |
 | A bound of 25% | By arithmetic a patch still writes over twice its bytes, and files take a fifth more space |
 | Compact further once the bound is reached | No gain in the mean, by reasoning: a base is then anywhere between the two marks, and the clone that crosses pays for all |
-| Edits in place stop one block before the bound, and the first patch of a clone or copy uses that (chosen) | 27.2 MB became 16.8, against 10.6 for a new file: **1.58 times** |
+| Edits in place stop before the bound, and the first patch of a clone or copy uses that (chosen) | see below |
+
+MB written for each publish, by `studio` on 200 files of 256 MiB for 10 s. Two figures are two seeds.
+
+| headroom in blocks | a slot is rewritten for it if it hides | new | aged | ratio |
+| --- | --- | --- | --- | --- |
+| none | | 10.6 | 27.2 | 2.57 |
+| 1 | over 5% | 10.6 | 16.8 | 1.58 |
+| 1 | over 20% | 10.6 | 22.7 | 2.15 |
+| 2 | over 5% | 10.7 | 16.9 | 1.59 |
+| 2 (chosen) | over 12.5% | 10.7 | 16.0; 15.7 | 1.50; 1.47 |
+| 3 | over 12.5% | 11.4; 11.5 | 16.4; 15.4 | 1.44; 1.34 |
+
+The target is 1.5, so the chosen row only just meets it. The last row's ratio falls because new files get worse.
 
 The bound and the format are unchanged. The headroom costs a clone no space while its source exists, because the hidden bytes are the source's. It is kept only by rewriting written slots, so no more merges become stale.
 

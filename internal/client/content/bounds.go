@@ -18,6 +18,8 @@ const (
 	coalesceRatio = 8
 	// The overhead of a leaf is at most 1/overheadDivisor of its bytes.
 	overheadDivisor = 20
+	// Writer.KeepHeadroom leaves headroomBlocks of that, by rewriting slots that are over 1/headroomDeadDivisor dead.
+	headroomBlocks, headroomDeadDivisor = 2, 8
 	// A leaf has at most one slice for this many bytes of block size, so that it stays cheaper to write than a block.
 	blockBytesPerSlice = 128
 	// ancestorOverhead exceeds a leaf's header and its share of the nodes above it.
@@ -153,8 +155,10 @@ func (p *leafPlan) findExcess(headroom int) (hasExcessSlices, hasExcessOverhead 
 
 // compact marks pieces for copying until the leaf is within its bounds, and returns the edits that it adds.
 func (p *leafPlan) compact() []*slotEdit {
+	blockSize := p.draft.geometry.BlockSize
 	for p.draft.keepsHeadroom {
-		if _, lacksHeadroom := p.findExcess(p.draft.geometry.BlockSize); !lacksHeadroom || !p.flattenWrittenSlot() {
+		_, lacksHeadroom := p.findExcess(headroomBlocks * blockSize)
+		if !lacksHeadroom || !p.flattenWrittenSlot(blockSize/headroomDeadDivisor) {
 			break
 		}
 	}
@@ -163,20 +167,19 @@ func (p *leafPlan) compact() []*slotEdit {
 		if !hasExcessSlices && !hasExcessOverhead {
 			return slices.DeleteFunc(p.edits, func(e *slotEdit) bool { return e.compacted == nil || e.countPendingBytes() == 0 })
 		}
-		if hasExcessSlices || !p.flattenWrittenSlot() && !p.copySparsestBlock() {
+		if hasExcessSlices || !p.flattenWrittenSlot(blockSize/overheadDivisor) && !p.copySparsestBlock() {
 			sliced := slices.DeleteFunc(slices.Clone(p.edits), func(e *slotEdit) bool { return !e.isSliced() })
 			slices.MaxFunc(sliced, func(a, b *slotEdit) int { return cmp.Compare(a.countSlices(), b.countSlices()) }).flatten()
 		}
 	}
 }
 
-// flattenWrittenSlot rewrites the written slot with the most dead bytes, if any has a significant number. It is
+// flattenWrittenSlot rewrites the written slot with the most dead bytes, if any has over minDeadBytes. It is
 // preferred to copySparsestBlock, because a change to any other slot can make a concurrent merge stale.
-func (p *leafPlan) flattenWrittenSlot() bool {
+func (p *leafPlan) flattenWrittenSlot(minDeadBytes int) bool {
 	var written blockUsage
 	for _, usage := range listUsages(p.edits...) {
-		if usage.countDeadBytes() > max(written.countDeadBytes(), p.draft.geometry.BlockSize/overheadDivisor) &&
-			p.isWritten(usage.onlyUser) {
+		if usage.countDeadBytes() > max(written.countDeadBytes(), minDeadBytes) && p.isWritten(usage.onlyUser) {
 			written = usage
 		}
 	}

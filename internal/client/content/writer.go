@@ -66,7 +66,7 @@ func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer
 	return writer, nil
 }
 
-// KeepHeadroom makes w compact the leaves that it writes one block before their bound on hidden bytes. The clones of
+// KeepHeadroom makes w compact the leaves that it writes somewhat before their bound on hidden bytes. The clones of
 // its version can then be patched without each repeating a compaction. It must precede the first write.
 func (w *Writer) KeepHeadroom() { w.buffer.draft.keepsHeadroom = true }
 
