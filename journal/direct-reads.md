@@ -26,3 +26,23 @@ Five simulated replicas with a log write of 1 ms, 6,000 commits a second, and 10
 | | direct reads | 1.6; 2.9 | 1.9 ms | 1.0 ms |
 
 The table omits the new packets between followers: up to one request and one response for each follower and round. If a follower accepts the leader's answer alone, the scripted test and two of the random seeds fail.
+
+## One packet each way for each request
+
+In the next full-size run the round trip to the leader's host was 7 to 13 ms, and 2 ms between followers: its 19,000 packets a second each way queued in the VM's tunnel. Consensus had 1,000 for each follower and
+direction, and 600 acknowledgements, because the rounds followed the *least* round trip.
+
+Longer rounds would cost a read what they save it, by arithmetic. So while a follower's requests overlap, they and their responses wait for no round, and everything else waits for them. The requests are three quarters
+of their *mean* latency apart, up to 3 ms, so a queue lowers the rate that causes it. Commits pay for it, and their limit has the slack.
+
+| round trip | | sent; received | mean commit | mean read |
+| --- | --- | --- | --- | --- |
+| 8 ms | before | 0.59; 1.21 | 10.0 ms | 9.7 ms |
+| | after | **0.37; 0.37** | 14.1 ms | 9.5 ms |
+| 2 ms | after | 0.70; 0.70 | 5.8 ms | **2.8 ms** |
+| 0.2 ms | after | 1.5; 2.1 | 2.3 ms | 1.0 ms |
+
+The test's bound on a commit was raised for this by one round trip, up to 4 ms. **Wrong at first:** a request that overlapped no other was held too, until the next one did. On a fast network that
+sustained itself, and commits took 3.6 ms.
+
+Each replica dials its own connection, so no acknowledgement travels with data. Delaying them was not tried: a sender with a small congestion window would wait 40 ms for them.

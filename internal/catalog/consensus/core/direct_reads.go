@@ -16,7 +16,8 @@ import (
 // that term after a read began, no later leader had committed anything by then (journal/direct-reads.md).
 //
 // The request is a MsgReadIndex with directReadContext, whose Index is that of the follower's membership. A leader with
-// another membership confirms it by itself, and responds without that context.
+// another membership confirms it by itself, and responds without that context. Its Commit is the streamInterval of
+// pacer.followRead, in nanoseconds.
 const directReadContext = "direct"
 
 // hedgeMargin, added to two round trips, is the age of a request from which every voter is asked.
@@ -52,6 +53,10 @@ func (q *readQueue) sendDirectRequests() {
 	membership := n.storage.membership
 	asksAll := q.isLate() || !q.hasQuorum(q.preferredVoterIDs)
 	entries := []*raftpb.Entry{{Data: binary.LittleEndian.AppendUint64(nil, q.requestID)}}
+	var streamInterval time.Duration
+	if len(q.requested) > 1 {
+		streamInterval = q.getRequestInterval()
+	}
 	for _, member := range membership.Members {
 		isAsked := member.RaftId == n.election.leaderID ||
 			member.IsVoter() && (asksAll || slices.Contains(q.preferredVoterIDs, member.RaftId))
@@ -59,7 +64,9 @@ func (q *readQueue) sendDirectRequests() {
 			n.router.sendRaftMessage(&raftpb.Message{
 				Type: raftpb.MsgReadIndex.Enum(), From: new(n.state.RaftID), To: new(member.RaftId), Term: new(n.state.Term),
 				Index: new(membership.Index), Entries: entries, Context: []byte(directReadContext),
+				Commit: new(uint64(streamInterval)),
 			})
+			n.pacer.followRead(n.peers.getPeer(member.Address), streamInterval)
 		}
 	}
 }
@@ -81,7 +88,7 @@ func (q *readQueue) hasQuorum(followerIDs []uint64) bool {
 }
 
 // answerDirectRequest returns false if request needs the leader's own confirmation.
-func (q *readQueue) answerDirectRequest(request *raftpb.Message) bool {
+func (q *readQueue) answerDirectRequest(p *peer, request *raftpb.Message) bool {
 	n := q.engine
 	response := &raftpb.Message{
 		Type: raftpb.MsgReadIndexResp.Enum(), From: request.To, To: request.From, Term: request.Term,
@@ -95,6 +102,7 @@ func (q *readQueue) answerDirectRequest(request *raftpb.Message) bool {
 	}
 	if n.state.Term == request.GetTerm() {
 		n.router.sendRaftMessage(response)
+		n.pacer.followRead(p, time.Duration(request.GetCommit()))
 	}
 	return true
 }

@@ -31,6 +31,8 @@ type peer struct {
 
 	// outbox has the messages of the next round, all of which are for processID.
 	outbox []*raftpb.Message
+	// Until holdDeadline, the outbox waits for the next packet of a stream of reads.
+	holdDeadline time.Duration
 	// lastAppend is the last MsgApp that was sent.
 	lastAppend struct {
 		term, index, tick uint64

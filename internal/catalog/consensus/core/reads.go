@@ -77,8 +77,9 @@ type readQueue struct {
 	requested []requestedBatch
 	// requestID and requestTime are those of the last request. IDs start at the random process ID, because a leader may
 	// send this process the response to an earlier one.
-	requestID   uint64
-	requestTime time.Duration
+	requestID            uint64
+	requestTime          time.Duration
+	meanConfirmationTime time.Duration
 	// preferredVoterIDs are the followers that confirmed the last direct read.
 	preferredVoterIDs []uint64
 	// confirmed is ordered by index, and waits for the state machine.
@@ -124,7 +125,7 @@ func (q *readQueue) flushReads(mayStart bool) {
 		}
 	}
 	isFollowerDue := len(q.requested) == 0 || n.env.Now() >= q.getNextRequestTime()
-	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
+	if (mayStart || q.canReadDirectly() && len(q.requested) > 0) && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		if notify := n.config.BeforeReadRequest; notify != nil {
 			notify()
 		}
@@ -142,15 +143,13 @@ func (q *readQueue) flushReads(mayStart bool) {
 	}
 }
 
-// getNextRequestTime separates two requests of a follower that are both in flight. One that can join other messages
-// may start earlier.
-func (q *readQueue) getNextRequestTime() time.Duration {
-	interval := q.engine.pacer.getRoundInterval()
-	if q.engine.pacer.hasMessages {
-		return q.requestTime + interval*3/4
-	}
-	return q.requestTime + interval*3/2
+// getRequestInterval separates two requests of a follower that are both in flight. A queue on the leader's link thus
+// lowers the rate of packets that causes it.
+func (q *readQueue) getRequestInterval() time.Duration {
+	return min(max(q.meanConfirmationTime*3/4, minRoundInterval), maxRequestInterval)
 }
+
+func (q *readQueue) getNextRequestTime() time.Duration { return q.requestTime + q.getRequestInterval() }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
 func (q *readQueue) retryReads() {
@@ -187,7 +186,7 @@ func (q *readQueue) handleReadRequest(p *peer, request *raftpb.Message) {
 	// A new leader's commit index may be too low until it has applied an entry of its term.
 	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
 	p.awaitedCommit = index
-	if isDirectRead(request) && q.answerDirectRequest(request) {
+	if isDirectRead(request) && q.answerDirectRequest(p, request) {
 		return
 	}
 	respond := func(err error) {
@@ -232,6 +231,7 @@ func (q *readQueue) confirmBatches(count int, index uint64) {
 	now := q.engine.env.Now()
 	for _, batch := range q.requested[:count] {
 		q.engine.statistics.ConfirmationWaits.addWait(now - batch.requestTime)
+		q.meanConfirmationTime += (min(now-batch.requestTime, 2*maxRequestInterval) - q.meanConfirmationTime) / 8
 		q.confirmed = append(q.confirmed, confirmedBatch{batch.reads.completeRemoteReads(), index, batch.requestTick, now})
 	}
 	q.requested = slices.Delete(q.requested, 0, count)

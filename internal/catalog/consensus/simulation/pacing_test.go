@@ -25,7 +25,7 @@ func (m *meanLatency) startTimer(w *world) func(*request) {
 // The leader gets 6,000 commits a second, and each of the four followers 10,000 reads.
 func TestLoadedGroupSendsAboutOnePacketEachMillisecond(t *testing.T) {
 	// On a fast network, some rounds end within their millisecond.
-	for roundTrip, maxSentRate := range map[time.Duration]float64{2 * linkLatency: 2, 2 * time.Millisecond: 0.75} {
+	for roundTrip, maxSentRate := range map[time.Duration]float64{2 * linkLatency: 2, 2 * time.Millisecond: 0.75, 8 * time.Millisecond: 0.4} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			w := startWorld(t, 5)
 			leader := w.findLeader()
@@ -55,7 +55,7 @@ func TestLoadedGroupSendsAboutOnePacketEachMillisecond(t *testing.T) {
 				sentRate, receivedRate, commits.total/commits.count, reads.total/reads.count)
 			require.Less(t, sentRate, maxSentRate)
 			require.Less(t, receivedRate, 1.5*maxSentRate)
-			require.Less(t, commits.total/commits.count, roundTrip+3*syncLatency)
+			require.Less(t, commits.total/commits.count, roundTrip+3*syncLatency+min(roundTrip, 4*time.Millisecond))
 			require.Less(t, reads.total/reads.count, roundTrip+3*time.Millisecond)
 		})
 	}
