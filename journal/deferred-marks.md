@@ -40,4 +40,4 @@ It was added to the model before it was built: a purge waits only in a family wi
 ## The cost of the scans
 
 In a profile at 6,000 commits a second, the scans took 0.4 cores on the leader and 0.5 on each follower, mostly to create an iterator for each family. They now share one iterator, at most two run at once, and the followers
-take turns to confirm. A sweep plan has two frontiers of about 10,000 ranges, and 1,200 servers ask for it at once, so it is confirmed once and sent at 32 MB/s. The gains were not measured separately.
+take turns to confirm. A sweep plan has two frontiers of about 10,000 ranges, and 1,200 servers ask for it at once, so it is confirmed once, omits the frontier that a server has from the last plan, and is sent at 16 MB/s. The gains were not measured separately.

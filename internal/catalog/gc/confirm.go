@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -71,12 +72,15 @@ func (s *Service) handleGetSweepPlan(
 	if err != nil {
 		return nil, err
 	}
+	workers, content := s.registry.Load(), omitRevision(plan)
+	plan.LastLease = uint64(lastLease)
+	if digest := sha256.Sum256(plan.SinceClosed); bytes.Equal(digest[:], request.KnownFrontierDigest) {
+		plan.SinceClosed, plan.IsSinceClosedKnown = nil, true
+	}
 	if err := s.planPacer.waitForTurn(ctx, s.options.Scheduler, proto.Size(plan)); err != nil {
 		return nil, err
 	}
-	plan.LastLease = uint64(lastLease)
 	// Every block server asks for the same plan.
-	workers, content := s.registry.Load(), omitRevision(plan)
 	if !proto.Equal(workers.confirmedPlan.Load(), content) {
 		input := &protocol.GCInput{Kind: &protocol.GCInput_SweepPlan{SweepPlan: request}}
 		if err := s.confirmInput(ctx, input, content); err != nil {

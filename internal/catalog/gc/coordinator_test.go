@@ -231,3 +231,21 @@ func TestPauseRefusesRequestsAndSweepPlans(t *testing.T) {
 		require.ErrorContains(t, err, "paused")
 	})
 }
+
+func TestSweepPlanOmitsOnlyTheFrontierThatItsCallerHas(t *testing.T) {
+	runWorker(t, gctest.Options{}, func(t *testing.T, worker *testWorker) {
+		var plans []*protocol.SweepPlan
+		for index := range 3 {
+			worker.CreateFile(fmt.Sprint("/", index), 0)
+			plan, _ := worker.completeCycle()
+			plans = append(plans, plan)
+		}
+		for index, known := range plans {
+			digest := sha256.Sum256(known.Closed)
+			plan := gctest.CallCatalog(worker.Cluster, protocol.GetSweepPlan,
+				&protocol.GetSweepPlanRequest{Cycle: plans[2].Cycle.Number, KnownFrontierDigest: digest[:]})
+			require.Equal(t, index == 1, plan.IsSinceClosedKnown)
+			require.Equal(t, index == 1, len(plan.SinceClosed) == 0)
+		}
+	})
+}

@@ -11,7 +11,7 @@ import (
 
 const (
 	// planByteRate sends the plans of 1,200 block servers, with the frontiers of 10,000 leases, in about 4 s.
-	planByteRate = 32 << 20
+	planByteRate = 16 << 20
 	// maxPlanWait is below a caller's timeout, and minPlanWait is not worth a timer.
 	minPlanWait, maxPlanWait = time.Millisecond, 2 * time.Second
 )

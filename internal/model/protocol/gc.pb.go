@@ -748,10 +748,12 @@ func (x *ScanShardResponse) GetNext() *VersionKey {
 }
 
 type GetSweepPlanRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cycle         uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
+	// The SHA-256 of an encoded frontier that the caller has. An earlier release ignores it.
+	KnownFrontierDigest []byte `protobuf:"bytes,2,opt,name=known_frontier_digest,json=knownFrontierDigest,proto3" json:"known_frontier_digest,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetSweepPlanRequest) Reset() {
@@ -791,6 +793,13 @@ func (x *GetSweepPlanRequest) GetCycle() uint64 {
 	return 0
 }
 
+func (x *GetSweepPlanRequest) GetKnownFrontierDigest() []byte {
+	if x != nil {
+		return x.KnownFrontierDigest
+	}
+	return nil
+}
+
 // SweepPlan is the catalog's part of the input of R10.
 type SweepPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -807,9 +816,11 @@ type SweepPlan struct {
 	ShardCount      uint32   `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DryRun          bool     `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The highest lease that was issued at catalog_revision. An earlier release leaves it 0.
-	LastLease     uint64 `protobuf:"varint,9,opt,name=last_lease,json=lastLease,proto3" json:"last_lease,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastLease uint64 `protobuf:"varint,9,opt,name=last_lease,json=lastLease,proto3" json:"last_lease,omitempty"`
+	// since_closed is omitted, because it has the request's known_frontier_digest.
+	IsSinceClosedKnown bool `protobuf:"varint,10,opt,name=is_since_closed_known,json=isSinceClosedKnown,proto3" json:"is_since_closed_known,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SweepPlan) Reset() {
@@ -903,6 +914,13 @@ func (x *SweepPlan) GetLastLease() uint64 {
 		return x.LastLease
 	}
 	return 0
+}
+
+func (x *SweepPlan) GetIsSinceClosedKnown() bool {
+	if x != nil {
+		return x.IsSinceClosedKnown
+	}
+	return false
 }
 
 type ReadNodesRequest struct {
@@ -1429,9 +1447,10 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\x11ScanShardResponse\x12'\n" +
 	"\x0fmarked_families\x18\x01 \x03(\x04R\x0emarkedFamilies\x12+\n" +
 	"\x05roots\x18\x02 \x03(\v2\x15.cowstore.VersionRootR\x05roots\x12(\n" +
-	"\x04next\x18\x03 \x01(\v2\x14.cowstore.VersionKeyR\x04next\"+\n" +
+	"\x04next\x18\x03 \x01(\v2\x14.cowstore.VersionKeyR\x04next\"_\n" +
 	"\x13GetSweepPlanRequest\x12\x14\n" +
-	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"\xbf\x02\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x122\n" +
+	"\x15known_frontier_digest\x18\x02 \x01(\fR\x13knownFrontierDigest\"\xf2\x02\n" +
 	"\tSweepPlan\x12'\n" +
 	"\x05cycle\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x05cycle\x12)\n" +
 	"\x10catalog_revision\x18\x02 \x01(\x04R\x0fcatalogRevision\x12\x1f\n" +
@@ -1444,7 +1463,9 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"shardCount\x12\x17\n" +
 	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"last_lease\x18\t \x01(\x04R\tlastLease\"C\n" +
+	"last_lease\x18\t \x01(\x04R\tlastLease\x121\n" +
+	"\x15is_since_closed_known\x18\n" +
+	" \x01(\bR\x12isSinceClosedKnown\"C\n" +
 	"\x10ReadNodesRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cowstore.GetBlockRequestR\x05nodes\"\xa0\x01\n" +
 	"\x11ReadNodesResponse\x12?\n" +

@@ -13,7 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
-	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // localReplica is a partition replica on one of this server's stores.
@@ -68,8 +67,7 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 		return sweepResult{}, nil
 	}
 	var sweep *cycleSweep
-	plan, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetSweepPlan,
-		&protocol.GetSweepPlanRequest{Cycle: cycle})
+	plan, err := w.fetchSweepPlan(ctx, cycle)
 	if err == nil {
 		sweep, err = prepareSweep(plan, openSource)
 	} else if !errors.Is(err, errcode.NotFound) {

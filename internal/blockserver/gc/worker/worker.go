@@ -61,11 +61,12 @@ type Statistics struct {
 
 // Worker is one block server's part of the collector.
 type Worker struct {
-	options     Options
-	incarnation uint64
-	spools      *spoolSet
-	sweeper     *sweeper
-	pollSignal  sched.Signal
+	options      Options
+	incarnation  uint64
+	spools       *spoolSet
+	sweeper      *sweeper
+	pollSignal   sched.Signal
+	previousPlan atomic.Pointer[protocol.SweepPlan]
 	// directive is the leader's latest answer to a poll.
 	directive atomic.Pointer[protocol.PollGCResponse]
 
