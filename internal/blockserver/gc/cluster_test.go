@@ -249,17 +249,18 @@ func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
 		ServerCount: 3, Settings: []string{"epoch_interval=100ms", "cycle_interval=200ms", "grace_period=100ms"},
 	}
 	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
-		countCycles := func(patched gctest.File) uint64 {
-			before := cluster.GetStatus().CompletedCycles
-			for range 30 {
-				cluster.PatchFile(patched, "/patched", 1)
-				time.Sleep(100 * time.Millisecond)
-			}
-			return cluster.GetStatus().CompletedCycles - before
+		// countCycles returns the cycles that are released in the 1.5 s after a full pass has been swept.
+		countCycles := func() uint64 {
+			cycle := gctest.CallCatalog(cluster, protocol.RunGC, &protocol.RunGCRequest{Full: true}).Cycle
+			cluster.WaitForSweep(cycle)
+			time.Sleep(1500 * time.Millisecond)
+			return cluster.GetStatus().ReleasedCycle - cycle
 		}
 		base := cluster.CreateFile("/base", 1)
-		require.Greater(t, countCycles(base), uint64(8))
+		require.Greater(t, countCycles(), uint64(3))
 		cluster.CloneFile(base, "/clones", 10_000)
-		require.InDelta(t, 4, countCycles(base), 1, "no cycle begins in 2 of the 3 s")
+		cluster.CloneFile(base, "/more-clones", 5000)
+		require.Zero(t, countCycles(), "15,000 roots delay the next cycle by 3 s")
+		cluster.WaitForSweep(cluster.GetStatus().ReleasedCycle + 1)
 	})
 }

@@ -125,7 +125,9 @@ func (q *readQueue) flushReads(mayStart bool) {
 		}
 	}
 	isFollowerDue := len(q.requested) == 0 || n.env.Now() >= q.getNextRequestTime()
-	if (mayStart || q.canReadDirectly() && len(q.requested) > 0) && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
+	// A request that overlaps another waits for no round.
+	mayStart = mayStart || q.canReadDirectly() && len(q.requested) > 0
+	if mayStart && (isFollowing && isFollowerDue || n.GetServingTerm() != 0) {
 		if notify := n.config.BeforeReadRequest; notify != nil {
 			notify()
 		}

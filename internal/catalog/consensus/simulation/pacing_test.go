@@ -25,7 +25,9 @@ func (m *meanLatency) startTimer(w *world) func(*request) {
 // The leader gets 6,000 commits a second, and each of the four followers 10,000 reads.
 func TestLoadedGroupSendsAboutOnePacketEachMillisecond(t *testing.T) {
 	// On a fast network, some rounds end within their millisecond.
-	for roundTrip, maxSentRate := range map[time.Duration]float64{2 * linkLatency: 2, 2 * time.Millisecond: 0.75, 8 * time.Millisecond: 0.4} {
+	for roundTrip, maxSentRate := range map[time.Duration]float64{
+		2 * linkLatency: 2, 2 * time.Millisecond: 0.75, 8 * time.Millisecond: 0.4,
+	} {
 		t.Run(fmt.Sprint(roundTrip), func(t *testing.T) {
 			w := startWorld(t, 5)
 			leader := w.findLeader()
