@@ -259,6 +259,8 @@ func (c *checker) matchState(event *Event) bool {
 			event.Number > 0 && strings.Contains(event.Error, "base version") &&
 				!strings.Contains(event.Error, "since the base") ||
 			event.IsCLI && isAbsent && first.Kind == "write" && c.findInode(first.Path) == nil
+	case "snapshot", "past":
+		return c.matchPast(event)
 	case "history":
 		return c.matchHistory(event)
 	case "list_deleted":
@@ -362,7 +364,7 @@ var stateOutcomes = strings.Fields("not_found conflict quota not_empty invalid i
 func (c *checker) replayCommits(commits []*orderedCommit) {
 	var reads, active []*Event
 	for _, event := range c.events {
-		isRead := slices.Contains(strings.Fields("stat list list_deleted history quota"), event.Kind)
+		isRead := slices.Contains(strings.Fields("stat list list_deleted history quota snapshot past"), event.Kind)
 		if isRead && event.Outcome == "ok" || (isRead || event.Kind == "commit") &&
 			slices.Contains(stateOutcomes, event.Outcome) {
 			reads = append(reads, event)
@@ -386,18 +388,22 @@ func (c *checker) replayCommits(commits []*orderedCommit) {
 			commits[index].results[0].Version == commits[index-1].results[0].Version
 		limit := int64(math.MaxInt64)
 		active = slices.DeleteFunc(active, func(event *Event) bool {
-			if !isInsideBatch && event.Start <= limit && c.matchState(event) {
+			// A commit's time precedes its effect, so a read at a past time has no order among the other reads.
+			isPast := event.Kind == "past"
+			if !isInsideBatch && (event.Start <= limit || isPast) && c.matchState(event) {
 				c.counts["linearized"]++
 				return true
 			}
 			if index == len(commits) || event.End < commits[index].Start {
 				promises := map[string]string{"commit": "A16 C6 C21 G1 GO7 GO8 GO9 GO10", "history": "CL15 C20 G1",
-					"list_deleted": "CL15 G1", "quota": "A15 A16 GO22"}[event.Kind]
+					"list_deleted": "CL15 G1", "quota": "A15 A16 GO22", "snapshot": "S1", "past": "S3"}[event.Kind]
 				c.reportViolation(cmp.Or(promises, "B1 C2 C8 CL12 G1 GO3 GO17 GO18"),
 					"no state during the request explains its answer", event)
 				return true
 			}
-			limit = min(limit, event.End)
+			if !isPast {
+				limit = min(limit, event.End)
+			}
 			return false
 		})
 		if index == len(commits) {
@@ -476,10 +482,16 @@ func (c *checker) checkRecord() {
 		}
 		c.counts[event.Kind+" "+cmp.Or(event.Outcome, "killed")]++
 		for _, entry := range event.Entries {
+			if event.Kind == "snapshot" || event.Kind == "past" || event.Kind == "log" {
+				break // These have no absolute paths.
+			}
 			// events is sorted by Start, so a slow request may come first although it saw a clone's file after its rename.
 			if previous, exists := c.observed[entry.Version]; !exists || isInClone(entry.Path) && !isInClone(previous.Path) {
 				c.observed[entry.Version] = entry
 			}
+		}
+		if event.Kind == "purge" && event.Outcome != "denied" {
+			c.purges = append(c.purges, event)
 		}
 		if event.Kind == "content" && event.Outcome == "ok" {
 			contentReads[event.Version] = append(contentReads[event.Version], event)
@@ -492,6 +504,7 @@ func (c *checker) checkRecord() {
 		if event.Outcome == "corrupt" {
 			c.reportViolation("B2 B4 B6 G4 GO2 GO14", "a block was reported lost", event)
 		} else if slices.Contains(strings.Fields("unclassified exit_1 no_space limit"), event.Outcome) ||
+			event.Outcome == "denied" && event.Kind != "purge" ||
 			event.Kind == "content" && slices.Contains(stateOutcomes, event.Outcome) {
 			c.reportViolation("CL1 GO7", "an error has an undocumented class", event)
 		}
@@ -506,6 +519,7 @@ func (c *checker) checkRecord() {
 		}
 	}
 	c.checkLocks(commits)
+	c.checkPast(commits)
 }
 
 func loadChecker(directory string) *checker {
@@ -637,6 +651,16 @@ func runPlantedViolations(directory string) (exitCode int) {
 		{"G1", "versions expire before the retention", func() { c.Retention += 10e9 }},
 		{"A15", "a quota is exceeded", func() { c.Quotas["/hot"] = 1 }},
 		{"GO22", "the remaining quota is wrong", func() { findRead("quota", 0).Number += 1 << 30 }},
+		{"S1", "a snapshot has another name", func() { findRead("snapshot", 1).Entries[0].Path += "x" }},
+		{"S2", "the log repeats a change", func() {
+			event := findRead("log", 1)
+			event.Entries = append(event.Entries, event.Entries[0])
+		}},
+		{"S2", "the log omits changes", func() { findRead("log", 10).Entries = nil }},
+		{"S3", "a read at a time shows another time", func() {
+			event := findEvent(func(e *Event) bool { return e.Kind == "past" && e.Path == "/hot" && e.Outcome == "ok" })
+			addEvent(*event, c.events[len(c.events)-1].Start)
+		}},
 		{"L1", "two clients hold one exclusive lock", func() {
 			event := *findRead("hold", 0)
 			hold := *event.Hold
