@@ -204,7 +204,19 @@ func resetTurnover(tx *state.Tx, path string) {
 	for key, row := range quotaTurnover.ScanPrefix(tx, newQuotaKey(strings.TrimSuffix(path, "/"))) {
 		if limits.ContainsPath(path, key.Text(0)) {
 			quotaTurnover.Put(tx, key, &catalogpb.QuotaTurnover{ResetRevision: tx.Revision(), SnapshotBytes: row.SnapshotBytes})
+			purgeQueue.push(tx, GetEpoch(tx), lastID.Increment(tx), &catalogpb.Task{
+				Kind: catalogpb.Task_END_TURNOVER_RESET, Key: append(state.NewKey(tx.Revision()), key...),
+			})
 		}
+	}
+}
+
+// endTurnoverReset runs once the records before a reset are purged. key has its revision, and the quota's path.
+func endTurnoverReset(tx *state.Tx, key state.Key) {
+	quotaKey := newQuotaKey(key.Text(1))
+	if row := quotaTurnover.Get(tx, quotaKey); row.GetResetRevision() == key.Uint64(0) {
+		row.ResetRevision = 0
+		storeTurnover(tx, quotaKey, row)
 	}
 }
 

@@ -191,7 +191,7 @@ func refundTurnover(tx *state.Tx, charge *catalogpb.QuotaTurnover, revision uint
 }
 
 func storeTurnover(tx *state.Tx, key state.Key, row *catalogpb.QuotaTurnover) {
-	if max(row.ArrivedBytes, row.DisplacedBytes, row.KeptBytes, row.SnapshotBytes) > 0 {
+	if max(row.ArrivedBytes, row.DisplacedBytes, row.KeptBytes, row.SnapshotBytes, row.ResetRevision) > 0 {
 		quotaTurnover.Put(tx, key, row)
 	} else {
 		quotaTurnover.Delete(tx, key)

@@ -442,3 +442,49 @@ func TestVersionThatASnapshotReleasesWaitsForItsPinAndForTheMark(t *testing.T) {
 		require.Len(t, slices.Collect(ScanDirty(reader, cycle+1, 0)), 1)
 	})
 }
+
+func TestSnapshotHoldsWhatChangesAfterItsDirectoryHasMovedOut(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	file := alice.requireCommit(newMakeDirectory("/out"), newCreate("/held/d/a", 1))
+	view := alice.createSnapshot("/held", "s")
+	alice.requireCommit(newRename("/held/d", "/out/d"))
+	alice.requireCommit(withForce(newCreate("/out/d/a", 2)))
+	alice.advanceEpochs(purgeEpochs, alice)
+	require.Equal(t, []string{"/held/d", "/held/d/a"}, alice.listViewPaths(view, "/held"))
+	require.False(t, alice.isPurged(file))
+}
+
+func TestDiffFindsAnOldChangeInADirectoryThatWasRestored(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	alice.requireCommit(newCreate("/shot/d/a", 1))
+	view := alice.createSnapshot("/shot", "s")
+	alice.requireCommit(withForce(newCreate("/shot/d/a", 2)))
+	alice.advanceEpochs(purgeEpochs, alice)
+	// Merging moves /shot/d without changing its times.
+	alice.requireCommit(newRemove("/shot", true))
+	alice.requireCommit(newMakeDirectory("/shot"), newRestore("/shot", 0))
+	alice.advanceEpochs(purgeEpochs+1, alice)
+	require.Equal(t, []string{"MODIFIED /shot/d/a"},
+		formatDifferences(alice.readDiff(view, "/shot/d", nil, defaultDiffBounds)))
+}
+
+// A version has one task that decides on it. A second one would find it purged, or charge it twice.
+func TestVersionThatIsBothPurgedAndExpiredIsHeldOnce(t *testing.T) {
+	for _, isScanStale := range []bool{false, true} {
+		alice := newFixture(t).newClient("alice")
+		alice.requireCommit(newCreate("/a", 1))
+		alice.createSnapshot("/", "first")
+		alice.requireCommit(withForce(newCreate("/a", 2)))
+		if isScanStale {
+			alice.log.beforePropose = func([]byte) error {
+				alice.log.beforePropose = nil
+				alice.advanceEpochs(purgeEpochs, alice)
+				return nil
+			}
+		}
+		require.Equal(t, !isScanStale, alice.purgePath("/") == 1)
+		alice.advanceEpochs(releaseEpochs, alice)
+		require.NoError(t, alice.removeSnapshot("/", "first"))
+		alice.requireNoLeak()
+	}
+}

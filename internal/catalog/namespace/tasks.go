@@ -105,6 +105,8 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		return b.purgeDirectory(position, task)
 	case catalogpb.Task_DELETE_PURGE_TOTALS:
 		purgeTotals.Delete(b.tx, task.Key)
+	case catalogpb.Task_END_TURNOVER_RESET:
+		endTurnoverReset(b.tx, task.Key)
 	case catalogpb.Task_EXPIRE_SNAPSHOT:
 		removeSnapshot(b.tx, subject)
 	case catalogpb.Task_RELEASE_SNAPSHOT:

@@ -40,6 +40,7 @@ const (
 	Task_RELEASE_SNAPSHOT      Task_Kind = 31
 	Task_SEARCH_HOLDER         Task_Kind = 32
 	Task_DELETE_PURGE_TOTALS   Task_Kind = 33
+	Task_END_TURNOVER_RESET    Task_Kind = 34
 )
 
 // Enum value maps for Task_Kind.
@@ -59,6 +60,7 @@ var (
 		31: "RELEASE_SNAPSHOT",
 		32: "SEARCH_HOLDER",
 		33: "DELETE_PURGE_TOTALS",
+		34: "END_TURNOVER_RESET",
 	}
 	Task_Kind_value = map[string]int32{
 		"NONE":                  0,
@@ -75,6 +77,7 @@ var (
 		"RELEASE_SNAPSHOT":      31,
 		"SEARCH_HOLDER":         32,
 		"DELETE_PURGE_TOTALS":   33,
+		"END_TURNOVER_RESET":    34,
 	}
 )
 
@@ -1406,13 +1409,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0eDirectoryClone\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12%\n" +
-	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xfc\x03\n" +
+	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\x94\x04\n" +
 	"\x04Task\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.cowstore.catalog.Task.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12)\n" +
 	"\x10deleted_revision\x18\x1e \x01(\x04R\x0fdeletedRevision\x12!\n" +
 	"\fdeleted_path\x18\x1f \x01(\tR\vdeletedPath\x124\n" +
-	"\bheld_row\x18  \x01(\v2\x19.cowstore.catalog.HeldRowR\aheldRow\"\xac\x02\n" +
+	"\bheld_row\x18  \x01(\v2\x19.cowstore.catalog.HeldRowR\aheldRow\"\xc4\x02\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x11\n" +
 	"\rPURGE_VERSION\x10\x01\x12\x15\n" +
@@ -1427,7 +1430,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0fEXPIRE_SNAPSHOT\x10\x1e\x12\x14\n" +
 	"\x10RELEASE_SNAPSHOT\x10\x1f\x12\x11\n" +
 	"\rSEARCH_HOLDER\x10 \x12\x17\n" +
-	"\x13DELETE_PURGE_TOTALS\x10!\"\xd1\x02\n" +
+	"\x13DELETE_PURGE_TOTALS\x10!\x12\x16\n" +
+	"\x12END_TURNOVER_RESET\x10\"\"\xd1\x02\n" +
 	"\aHeldRow\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.cowstore.catalog.HeldRow.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
