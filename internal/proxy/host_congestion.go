@@ -3,11 +3,13 @@ package proxy
 import (
 	"context"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // journal/proxy-congestion.md has the measurements behind these values.
@@ -34,10 +36,10 @@ const (
 // Its packets then wait in the kernel and its goroutines for a processor, where no queue of the proxy sees them, and
 // every step of every operation is late. A ping's round trip has those delays, and none that arises in the catalog.
 type congestionController struct {
-	scheduler     sched.Scheduler
-	caller        rpc.Caller
-	listAddresses func() []string
-	reads         *lane
+	scheduler sched.Scheduler
+	caller    rpc.Caller
+	catalog   *catalogclient.Client
+	reads     *lane
 
 	// Only the goroutine of run uses the remaining fields.
 	window float64
@@ -78,7 +80,11 @@ func (c *congestionController) run(ctx context.Context) {
 }
 
 func (c *congestionController) sampleRoundTrip(ctx context.Context) (sample roundTripSample, hasAnswer bool) {
-	addresses, start := c.listAddresses(), c.scheduler.Now()
+	addresses, start := c.catalog.ListAddresses(), c.scheduler.Now()
+	if leader := c.catalog.GetLeaderAddress(); len(addresses) > sampledReplicaCount {
+		// The leader's host has the most packets.
+		addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == leader })
+	}
 	samples, answered := make(chan roundTripSample, sampledReplicaCount), sched.NewSignal()
 	firstIndex := int(c.scheduler.Uint64() % uint64(len(addresses)))
 	for offset := range min(sampledReplicaCount, len(addresses)) {

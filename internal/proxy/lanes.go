@@ -44,6 +44,8 @@ type lane struct {
 	// lastAnswer is a time of the scheduler.
 	lastAnswer   atomic.Int64
 	waitingCount atomic.Int64
+	// batchDelay is a time.Duration that the latency of its requests includes, and that is no sign of load.
+	batchDelay atomic.Int64
 	// source has the replicaWindow. It is the stream of the last request, and streamSet.mutex guards it.
 	source *stream
 
@@ -135,7 +137,7 @@ func (l *lane) runAdmitted(ctx context.Context, request flow.Request, try func(c
 	if err = try(rpc.WithPriority(ctx, max(rpc.GetPriority(ctx), flow.PriorityNormal))); !rpc.IsUnanswered(err) {
 		now := l.scheduler.Now()
 		l.lastAnswer.Store(int64(now))
-		l.backlog.recordLatency(l.index, now-start, l.waitingCount.Load() > 0)
+		l.backlog.recordLatency(l.index, now-start-time.Duration(l.batchDelay.Load()), l.waitingCount.Load() > 0)
 	}
 	return err
 }

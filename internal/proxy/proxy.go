@@ -84,7 +84,7 @@ func (p *Proxy) RegisterHandlers(mux *rpc.Mux) {
 // Run runs the proxy's background tasks until ctx ends.
 func (p *Proxy) Run(ctx context.Context) {
 	congestion := &congestionController{
-		scheduler: p.options.Scheduler, caller: p.options.Caller, listAddresses: p.Catalog.ListAddresses,
+		scheduler: p.options.Scheduler, caller: p.options.Caller, catalog: p.Catalog,
 		reads: p.streams.lanes[protocol.ReadLane],
 	}
 	tasks := []func(context.Context){

@@ -28,6 +28,7 @@ type streamSet struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
 	lanes     [protocol.LaneCount]*lane
+	writers   *writerTable
 	// activated is notified when a stream is added to pending.
 	activated sched.Signal
 
@@ -48,13 +49,14 @@ type stream struct {
 	isActive bool
 	lastUse  time.Duration
 	// windows has one size for each lane, or is nil until the replica has sent them.
-	windows []int64
+	windows    []int64
+	batchDelay time.Duration
 }
 
 func newStreamSet(scheduler sched.Scheduler, caller rpc.Caller) *streamSet {
 	return &streamSet{
 		scheduler: scheduler, caller: caller, lanes: newLanes(scheduler), activated: sched.NewSignal(),
-		streams: map[string]*stream{},
+		streams: map[string]*stream{}, writers: &writerTable{scheduler: scheduler},
 	}
 }
 
@@ -63,16 +65,21 @@ func (s *streamSet) Call(
 	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
 ) (rpc.Message, error) {
 	if laneIndex, cost := protocol.ComputeCredits(method, body); rpc.GetEnvelope(ctx).Origin != nil && cost > 0 {
-		defer s.useStream(address, laneIndex).requestCount.Add(-1)
+		used, batchDelay := s.useStream(address, laneIndex)
+		defer used.requestCount.Add(-1)
+		if batchDelay > 0 && s.writers.mayBatch(ctx, method) {
+			ctx = rpc.WithBatchDelay(ctx, batchDelay)
+		}
 	}
+	defer s.writers.recordAnswer(ctx, method)
 	return s.caller.Call(ctx, address, method, body, payload)
 }
 
 // useStream counts a request, which the caller subtracts again.
-func (s *streamSet) useStream(address string, laneIndex protocol.Lane) *stream {
+func (s *streamSet) useStream(address string, laneIndex protocol.Lane) (used *stream, batchDelay time.Duration) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	used := s.streams[address]
+	used = s.streams[address]
 	if used == nil {
 		used = &stream{streamSet: s, address: address}
 		s.streams[address] = used
@@ -86,11 +93,14 @@ func (s *streamSet) useStream(address string, laneIndex protocol.Lane) *stream {
 		used.applyWindows()
 	}
 	used.requestCount.Add(1)
-	return used
+	return used, used.batchDelay
 }
 
 // applyWindows sets the capacity of the lanes that use the stream. It requires the mutex.
 func (s *stream) applyWindows() {
+	if writes := s.lanes[protocol.WriteLane]; writes.source == s {
+		writes.batchDelay.Store(int64(s.batchDelay))
+	}
 	for index, limited := range s.lanes {
 		switch {
 		case limited.source != s:
@@ -134,7 +144,7 @@ func (s *stream) followCredits(ctx context.Context) {
 		}
 		known = windows
 		s.mutex.Lock()
-		s.windows = windows.Sizes
+		s.windows, s.batchDelay = windows.Sizes, time.Duration(windows.BatchDelay)
 		s.applyWindows()
 		s.mutex.Unlock()
 		if pacer, ok := s.caller.(flushPacer); ok {
@@ -148,7 +158,7 @@ func (s *stream) deactivateIfIdle() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isActive = s.requestCount.Load() > 0 || s.scheduler.Now()-s.lastUse < streamIdleTimeout; !s.isActive {
-		s.windows = nil
+		s.windows, s.batchDelay = nil, 0
 		s.applyWindows()
 	}
 	return !s.isActive

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
@@ -12,6 +13,7 @@ type (
 	priorityKey   struct{}
 	originKey     struct{}
 	proxyKey      struct{}
+	batchDelayKey struct{}
 	directKey     struct{}
 	connectionKey struct{}
 )
@@ -48,6 +50,22 @@ func WithoutOrigin(ctx context.Context) context.Context {
 func getOrigin(ctx context.Context) *Peer {
 	origin, _ := ctx.Value(originKey{}).(*Peer)
 	return origin
+}
+
+// MaxBatchedLatency is the time in a handler from which a response ignores its request's batch delay. Such a request
+// has waited for something, like a turn, and others now wait for its caller.
+const MaxBatchedLatency = 100 * time.Millisecond
+
+// WithBatchDelay lets each forwarded request that uses the returned context, and its response, wait for up to delay to
+// share a packet with other frames.
+func WithBatchDelay(ctx context.Context, delay time.Duration) context.Context {
+	return context.WithValue(ctx, batchDelayKey{}, delay)
+}
+
+// GetBatchDelay returns the value of WithBatchDelay, or 0.
+func GetBatchDelay(ctx context.Context) time.Duration {
+	delay, _ := ctx.Value(batchDelayKey{}).(time.Duration)
+	return delay
 }
 
 // WithoutProxies returns a context whose calls fail with errcode.Unreachable if the node's certificate is a proxy's.

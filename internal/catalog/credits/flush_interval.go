@@ -23,3 +23,19 @@ func computeFlushInterval(streamCount int64, latency time.Duration) time.Duratio
 	affordable := latency * min(count, maxBatchingStreamCount) / maxBatchingStreamCount
 	return max(count*minFlushIntervalPerStream, min(target, affordable))
 }
+
+const (
+	// batchDelayPerStream bounds the writes for commits to 4,000 a second in each direction, up to maxBatchDelay.
+	batchDelayPerStream = 250 * time.Microsecond
+	maxBatchDelay       = 16 * time.Millisecond
+	// The delay rises from 0 at minBatchedRate credits a second to its full value at maxBatchedRate.
+	minBatchedRate, maxBatchedRate = 1000, 4000
+)
+
+// computeBatchDelay returns how long a commit may wait, if streamCount proxies use writeRate credits a second.
+// Their packets delay every follower's reads, whose confirmations pass the same network queues of the leader's host.
+func computeBatchDelay(streamCount, writeRate int64) time.Duration {
+	fullDelay := min(time.Duration(streamCount)*batchDelayPerStream, maxBatchDelay)
+	excessRate := time.Duration(min(max(writeRate, minBatchedRate), maxBatchedRate) - minBatchedRate)
+	return (fullDelay * excessRate / (maxBatchedRate - minBatchedRate)).Truncate(time.Millisecond)
+}

@@ -72,6 +72,11 @@ func (l *lane) endPeriod(elapsed time.Duration) {
 	l.period = usage{}
 }
 
+// getPeakRate returns the highest recent cost a second. The lane has a targetLatency.
+func (l *lane) getPeakRate() int64 {
+	return slices.Max(l.recentCosts[:]) * int64(time.Second) / int64(l.targetLatency)
+}
+
 func (l *lane) computeShare(streamCount int64) {
 	total := l.maxCost
 	if l.slowCount >= slowPeriodCount {

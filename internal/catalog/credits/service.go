@@ -38,6 +38,7 @@ type Service struct {
 	lanes   [protocol.LaneCount]lane
 	// meanLatency is that of the last period.
 	meanLatency time.Duration
+	batchDelay  time.Duration
 	// updateTime is when the shares were last computed.
 	updateTime time.Duration
 }
@@ -185,6 +186,7 @@ func (s *Service) computeShares(now time.Duration) {
 	for index := range s.lanes {
 		s.lanes[index].computeShare(streamCounts[index])
 	}
+	s.batchDelay = computeBatchDelay(streamCounts[protocol.WriteLane], s.lanes[protocol.WriteLane].getPeakRate())
 	s.flushInterval.Store(int64(computeFlushInterval(activeCount, s.meanLatency)))
 }
 
@@ -207,8 +209,9 @@ func (s *Service) computeWindows(
 	now := s.scheduler.Now()
 	s.updateShares(now)
 	source := s.getStream(proxyName)
-	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load()}
+	windows = &protocol.CreditWindows{FlushInterval: s.flushInterval.Load(), BatchDelay: int64(s.batchDelay)}
 	hasChanged = len(known.Sizes) < len(s.lanes) ||
+		differsBy(windows.BatchDelay, known.BatchDelay, known.BatchDelay/changeDivisor) ||
 		differsBy(windows.FlushInterval, known.FlushInterval, max(known.FlushInterval, int64(time.Millisecond))/changeDivisor)
 	for index, lane := range s.lanes {
 		share := lane.share

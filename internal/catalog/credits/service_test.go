@@ -30,3 +30,21 @@ func TestOnlyBusyProxiesDivideALane(t *testing.T) {
 		require.Equal(t, busyCount*minFlushIntervalPerStream, service.GetFlushInterval())
 	})
 }
+
+func TestCommitsAreBatchedOnlyAtAHighRateFromManyProxies(t *testing.T) {
+	for _, testCase := range []struct {
+		proxyCount, rate int
+		expected         time.Duration
+	}{{64, 8000, maxBatchDelay}, {64, 500, 0}, {2, 8000, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			service := NewService(sched.System)
+			for index := range testCase.rate {
+				name := fmt.Sprint(index % testCase.proxyCount)
+				(&request{service: service, proxyName: name, lane: protocol.WriteLane, cost: 1}).finish(sched.System.Now())
+				time.Sleep(time.Second / time.Duration(testCase.rate))
+			}
+			windows, _, _ := service.computeWindows("0", &protocol.CreditWindows{})
+			require.EqualValues(t, testCase.expected, windows.BatchDelay, "%+v", testCase)
+		})
+	}
+}

@@ -259,6 +259,8 @@ type CreditWindows struct {
 	Sizes []int64 `protobuf:"varint,1,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	// The mean nanoseconds between two writes to the connection.
 	FlushInterval int64 `protobuf:"varint,2,opt,name=flush_interval,json=flushInterval,proto3" json:"flush_interval,omitempty"`
+	// The nanoseconds for which a commit, a merge or a renewal may wait to share a packet.
+	BatchDelay    int64 `protobuf:"varint,3,opt,name=batch_delay,json=batchDelay,proto3" json:"batch_delay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -303,6 +305,13 @@ func (x *CreditWindows) GetSizes() []int64 {
 func (x *CreditWindows) GetFlushInterval() int64 {
 	if x != nil {
 		return x.FlushInterval
+	}
+	return 0
+}
+
+func (x *CreditWindows) GetBatchDelay() int64 {
+	if x != nil {
+		return x.BatchDelay
 	}
 	return 0
 }
@@ -424,10 +433,12 @@ const file_internal_model_protocol_forwarding_proto_rawDesc = "" +
 	"\aproxies\x18\x03 \x03(\v2\x0f.cowstore.ProxyR\aproxies\"l\n" +
 	"\x11RevocationVersion\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x125\n" +
-	"\x16identities_fingerprint\x18\x02 \x01(\x06R\x15identitiesFingerprint\"L\n" +
+	"\x16identities_fingerprint\x18\x02 \x01(\x06R\x15identitiesFingerprint\"m\n" +
 	"\rCreditWindows\x12\x14\n" +
 	"\x05sizes\x18\x01 \x03(\x03R\x05sizes\x12%\n" +
-	"\x0eflush_interval\x18\x02 \x01(\x03R\rflushInterval\"&\n" +
+	"\x0eflush_interval\x18\x02 \x01(\x03R\rflushInterval\x12\x1f\n" +
+	"\vbatch_delay\x18\x03 \x01(\x03R\n" +
+	"batchDelay\"&\n" +
 	"\n" +
 	"ProxyProbe\x12\x18\n" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"N\n" +

@@ -101,7 +101,8 @@ func (c *connection) call(
 
 	envelope := rpc.GetEnvelope(ctx)
 	if header.kind = kindRequest; envelope.Origin != nil {
-		header.kind, body = kindForwarded, prependOrigin(*envelope.Origin, feature.GetCaller(ctx), body)
+		header.kind, header.batchDelay = kindForwarded, rpc.GetBatchDelay(ctx)
+		body = prependOrigin(*envelope.Origin, feature.GetCaller(ctx), header.batchDelay, body)
 	}
 	if c.isProxy {
 		c.stream.socket.delayAcknowledgements()

@@ -42,6 +42,8 @@ type frameHeader struct {
 	timeout       time.Duration
 	bodyLength    int
 	payloadLength int
+	// batchDelay is not encoded. A sender may hold the frame for that long.
+	batchDelay time.Duration
 }
 
 func (h frameHeader) getBodyLimit() int {

@@ -133,7 +133,7 @@ func (s *stream) acceptHello(ctx context.Context, server *Server) (context.Conte
 	if err == nil && hello.IsPipelined {
 		return ctx, nil
 	}
-	return ctx, errors.Join(err, s.sendResponse(handshakeContext, 0, rpc.Message{}, err))
+	return ctx, errors.Join(err, s.sendResponse(handshakeContext, frameHeader{}, rpc.Message{}, err))
 }
 
 func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer, error) {

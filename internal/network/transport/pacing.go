@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -30,6 +31,37 @@ func (p *flushPacer) recordWrite() time.Duration {
 	now := sched.System.Now()
 	p.dueTime = max(p.dueTime, now) + interval
 	return max(0, p.dueTime-now-flushBurst*interval)
+}
+
+// addToBatch reports whether frame will be written within delay, ahead of any frame that is sent later.
+func (s *stream) addToBatch(frame []byte, delay time.Duration) bool {
+	if delay == 0 {
+		return false
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.batch)+len(frame) > maximumQueuedSize {
+		return false
+	}
+	if s.batch = append(s.batch, frame...); s.batchTimer == nil {
+		s.batchTimer = time.AfterFunc(delay, func() {
+			// A failure closes the connection, which the reader reports to the senders.
+			_ = s.runExclusiveWrite(context.Background(), func() error { return s.writeParts(s.takeBatch()) })
+		})
+	}
+	return true
+}
+
+// takeBatch requires the write permit.
+func (s *stream) takeBatch() []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frames := s.batch
+	if s.batchTimer != nil {
+		s.batchTimer.Stop()
+	}
+	s.batch, s.batchTimer = nil, nil
+	return frames
 }
 
 // SetFlushInterval sets the mean time between two writes to the present connection to address.

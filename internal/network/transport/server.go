@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -210,7 +211,11 @@ func (s *Server) receiveRequest(
 			requestPayload:      request.Payload,
 		}
 		defer responder.finishResponse()
+		start := sched.System.Now()
 		message, failure := s.dispatch(rpc.WithResponder(handlerContext, responder), header, request)
+		if sched.System.Now()-start < rpc.MaxBatchedLatency {
+			header.batchDelay = decodeBatchDelay(header, request.Body)
+		}
 		responder.holdUntilSent()
 		requests.cancelRequest(header.requestID)
 		responder.requestPayload.Release()
@@ -291,5 +296,5 @@ func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.M
 
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
 	// A write that fails or exceeds transferTimeout closes the connection, which ends serveSocket.
-	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
+	_ = client.sendResponse(context.Background(), header, message, failure)
 }

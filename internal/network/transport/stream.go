@@ -40,6 +40,9 @@ type stream struct {
 	writePermit chan struct{}
 	mutex       sync.Mutex
 	queued      []byte
+	// batch has the frames that leave with the next write, or when batchTimer expires. That is nil without any.
+	batch      []byte
+	batchTimer *time.Timer
 }
 
 // newStream wraps socket with startTLS (tls.Client or tls.Server) unless config is nil.
@@ -70,10 +73,12 @@ func (s *stream) close() { _ = s.socket.Close() }
 // sendFrame writes in the calling goroutine, which saves a wake-up for each frame.
 func (s *stream) sendFrame(ctx context.Context, header frameHeader, body []byte, payload [][]byte) error {
 	head := encodeFrameHead(header, body, sumLengths(payload))
-	if len(payload) == 0 && s.queueIfBusy(head) {
+	if len(payload) == 0 && (s.addToBatch(head, header.batchDelay) || s.queueIfBusy(head)) {
 		return nil
 	}
-	return s.runExclusiveWrite(ctx, func() error { return s.writeParts(append([][]byte{head}, payload...)...) })
+	return s.runExclusiveWrite(ctx, func() error {
+		return s.writeParts(append([][]byte{s.takeBatch(), head}, payload...)...)
+	})
 }
 
 // runExclusiveWrite calls write, which sends whole frames, with the write permit.
@@ -111,7 +116,7 @@ func (s *stream) finishWrite() {
 func (s *stream) writeQueuedFrames(frames []byte) {
 	for ; frames != nil; frames = s.takeQueuedOrRelease() {
 		// A failure closes the connection, which the reader reports to the senders.
-		_ = s.watchdog.superviseWrite(context.Background(), func() error { return s.writeParts(frames) })
+		_ = s.watchdog.superviseWrite(context.Background(), func() error { return s.writeParts(s.takeBatch(), frames) })
 		time.Sleep(s.pacer.recordWrite())
 	}
 }
@@ -139,20 +144,22 @@ func (s *stream) writeParts(parts ...[]byte) (err error) {
 }
 
 // sendResponse answers a request with message, or with failure if that is not nil.
-func (s *stream) sendResponse(ctx context.Context, requestID uint32, message rpc.Message, failure error) error {
+func (s *stream) sendResponse(ctx context.Context, request frameHeader, message rpc.Message, failure error) error {
+	header := frameHeader{kind: kindResponse, requestID: request.requestID, batchDelay: request.batchDelay}
 	if failure != nil {
 		body, err := proto.Marshal(protocol.EncodeError(failure))
 		if err != nil {
 			return err
 		}
-		return s.sendFrame(ctx, frameHeader{kind: kindError, requestID: requestID}, body, nil)
+		header.kind = kindError
+		return s.sendFrame(ctx, header, body, nil)
 	}
 	var payload [][]byte
 	if message.Payload != nil {
 		defer message.Payload.Release()
 		payload = [][]byte{message.Payload.Bytes}
 	}
-	return s.sendFrame(ctx, frameHeader{kind: kindResponse, requestID: requestID}, message.Body, payload)
+	return s.sendFrame(ctx, header, message.Body, payload)
 }
 
 // response is a handler's result.

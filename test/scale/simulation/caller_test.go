@@ -45,13 +45,15 @@ type caller struct {
 
 type connection struct {
 	*caller
+	id                  uint64
 	requests, responses stream
 	// lifetime ends when the caller learns that the connection has failed.
 	lifetime  context.Context
 	reset     context.CancelFunc
 	callCount atomic.Int32
 	// ready is closed after the handshake.
-	ready chan struct{}
+	ready          chan struct{}
+	handshakeTimer *time.Timer
 	// getOneWayQueue returns the queue of a goroutine that executes one-way requests in order.
 	getOneWayQueue func() chan<- func()
 }
@@ -72,17 +74,13 @@ func (c *caller) getConnection(address string) *connection {
 	if destination == nil || destination.listener.Load() == nil || destination.sockets.Err() != nil {
 		return nil
 	}
-	opened := &connection{caller: c, ready: make(chan struct{})}
+	opened := &connection{caller: c, id: destination.connectionCount.Add(1), ready: make(chan struct{})}
 	opened.requests = stream{source: c.source, destination: destination, connection: opened}
 	opened.responses = stream{source: destination, destination: c.source, connection: opened}
 	opened.lifetime, opened.reset = context.WithCancel(destination.sockets)
 	opened.getOneWayQueue = sync.OnceValue(opened.startOneWayQueue)
+	opened.handshakeTimer = time.AfterFunc(handshakeTimeout, opened.reset)
 	opened.continueHandshake(2 * handshakeRoundTripCount)
-	time.AfterFunc(handshakeTimeout, func() {
-		if opened.getTimeout() == connectTimeout {
-			opened.reset()
-		}
-	})
 	c.connections[address] = opened
 	return opened
 }
@@ -95,6 +93,7 @@ func (c *connection) continueHandshake(remainingCount int) {
 	}
 	switch server := c.requests.destination; remainingCount {
 	case 0:
+		c.handshakeTimer.Stop()
 		close(c.ready)
 	case 1:
 		duration := handshakeTime / time.Duration(max(server.handshakeSlotCount, 1))
@@ -157,11 +156,13 @@ func (c *caller) Call(
 	sent := &call{
 		connection: used, method: method, body: bytes.Clone(body), payload: bytes.Join(payload, nil),
 		openEnvelope: rpc.GetEnvelope(ctx).Open, timeout: maxCallTimeout, answered: make(chan struct{}),
+		batchDelay: rpc.GetBatchDelay(ctx),
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		sent.timeout = min(time.Until(deadline)+time.Millisecond, maxCallTimeout)
 	}
-	c.network.sendMessage(message{&used.requests, frameOverhead + len(sent.body) + len(sent.payload), sent.receiveRequest})
+	size := frameOverhead + len(sent.body) + len(sent.payload)
+	c.network.sendBatched(message{&used.requests, size, sent.receiveRequest}, sent.batchDelay)
 	switch {
 	case method.OneWay:
 		return rpc.Message{}, nil
@@ -201,6 +202,7 @@ type call struct {
 	openEnvelope  func(context.Context) context.Context
 	// As on the wire, timeout counts from the request's arrival.
 	timeout       time.Duration
+	batchDelay    time.Duration
 	cancelHandler context.CancelFunc
 
 	answered chan struct{}
@@ -216,7 +218,11 @@ func (c *call) receiveRequest() {
 		defer cancel()
 		server := destination.listener.Load()
 		server.countRequest(c.method)
-		response, err := server.mux.Dispatch(c.openEnvelope(rpc.WithPeer(ctx, c.identity)), c.method.ID, c.body, c.payload)
+		ctx, start := c.openEnvelope(rpc.WithConnectionID(rpc.WithPeer(ctx, c.identity), c.id)), time.Now()
+		response, err := server.mux.Dispatch(ctx, c.method.ID, c.body, c.payload)
+		if time.Since(start) >= rpc.MaxBatchedLatency {
+			c.batchDelay = 0
+		}
 		if !c.method.OneWay && destination.lifetime.Err() == nil {
 			c.sendResponse(response, err)
 		}
@@ -236,5 +242,5 @@ func (c *call) sendResponse(response rpc.Message, err error) {
 	if c.response = response; err != nil {
 		c.response, c.err = rpc.Message{}, errcode.Convert(err)
 	}
-	c.network.sendMessage(message{&c.responses, size, func() { close(c.answered) }})
+	c.network.sendBatched(message{&c.responses, size, func() { close(c.answered) }}, c.batchDelay)
 }

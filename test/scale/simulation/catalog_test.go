@@ -29,8 +29,9 @@ const (
 	logWriteTime = time.Millisecond
 	// applyTime bounds a catalog to 20,000 log entries a second.
 	applyTime = 50 * time.Microsecond
-	// replicasPerStore keeps the start short. Partitions cause no traffic once they have been created.
-	replicasPerStore = 3
+	// replicasPerStore keeps the start short. Partitions cause no traffic once they have been created. With fewer, those
+	// of a cluster that is still growing would count as enough, and it would never leave its bootstrap.
+	replicasPerStore = 4
 	markerDirectory  = "/markers"
 	statusTimeout    = 500 * time.Millisecond
 )

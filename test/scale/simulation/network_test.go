@@ -28,7 +28,7 @@ type network struct {
 	hosts sync.Map
 
 	mutex  sync.Mutex
-	outbox []message
+	outbox []postedMessage
 
 	now           time.Duration
 	activeStreams []*stream
@@ -52,7 +52,8 @@ type host struct {
 	// handshakeSlotCount is the number of handshakes that it computes at once, unless it is 0.
 	handshakeSlotCount int64
 	// packetCount counts the packets that have left the queue.
-	packetCount atomic.Int64
+	packetCount     atomic.Int64
+	connectionCount atomic.Uint64
 
 	queue []*packet
 	// handshakeEnd is when the handshakes that it has accepted will have been computed.
@@ -73,7 +74,9 @@ type stream struct {
 	waiting       []message
 	isActive      bool
 	inFlightCount int
-	flushDueTime  time.Duration
+	// batchEnd is when the first of waiting is due.
+	batchEnd     time.Duration
+	flushDueTime time.Duration
 	// lost has been waiting since lossTime, and is sent again at retransmissionTime.
 	lost                         []*packet
 	lossTime, retransmissionTime time.Duration
@@ -95,14 +98,22 @@ type packet struct {
 	isSent   bool
 }
 
-func (n *network) sendMessage(sent message) {
+type postedMessage struct {
+	message
+	batchDelay time.Duration
+}
+
+func (n *network) sendMessage(sent message) { n.sendBatched(sent, 0) }
+
+// sendBatched lets sent wait for up to batchDelay for the stream's next packet.
+func (n *network) sendBatched(sent message, batchDelay time.Duration) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	n.outbox = append(n.outbox, sent)
+	n.outbox = append(n.outbox, postedMessage{sent, batchDelay})
 }
 
 func (n *network) runTicks(ctx context.Context) {
-	var taken []message
+	var taken []postedMessage
 	for tick := 0; ctx.Err() == nil; tick++ {
 		time.Sleep(tickInterval)
 		n.now += tickInterval
@@ -110,7 +121,10 @@ func (n *network) runTicks(ctx context.Context) {
 		taken, n.outbox = n.outbox, taken[:0]
 		n.mutex.Unlock()
 		for _, sent := range taken {
-			sent.stream.waiting = append(sent.stream.waiting, sent)
+			if s := sent.stream; len(s.waiting) == 0 || n.now+sent.batchDelay < s.batchEnd {
+				s.batchEnd = n.now + sent.batchDelay
+			}
+			sent.stream.waiting = append(sent.stream.waiting, sent.message)
 			n.activateStream(sent.stream)
 		}
 		if tick%retransmissionTickCount == 0 {
@@ -180,7 +194,7 @@ func (n *network) retransmitPackets(s *stream) bool {
 // flushStream reports whether messages are still waiting.
 func (n *network) flushStream(s *stream) bool {
 	interval := time.Duration(s.flushInterval.Load())
-	if s.inFlightCount >= windowSize || s.flushDueTime-n.now > flushBurst*interval {
+	if n.now < s.batchEnd || s.inFlightCount >= windowSize || s.flushDueTime-n.now > flushBurst*interval {
 		return true
 	}
 	s.flushDueTime = max(s.flushDueTime, n.now) + interval
