@@ -168,7 +168,7 @@ read_node_metrics() {
     s/^cowstore_request_duration_seconds_sum.*method="(\w+)".* /\1_seconds_total /p
     s/^cowstore_request_errors_total.*"overloaded".* /refusals_total /p
     s/^cowstore_request_errors_total.*code="(\w+) ?(\w*).* /errors_\1\2_total /p
-    s/^cowstore_([a-z_]*)_total\{cause="(\w+)"\} /\1_\2_total /p
+    s/^cowstore_([a-z_]*)\{(cause|lane)="(\w+)"\} /\3_\1 /p
     /_bucket\{/!s/^cowstore_([a-z_]*)(\{.*\})? /\1 /p'
 }
 
