@@ -105,6 +105,16 @@ func listIdleWorkers(workers []*workerState) (idle []*workerState) {
 	return idle
 }
 
+func (r *registry) countHosts() int {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	hosts := map[string]bool{}
+	for _, worker := range r.workers {
+		hosts[worker.getHost()] = true
+	}
+	return len(hosts)
+}
+
 func (w *workerState) getHost() string {
 	host, _, _ := net.SplitHostPort(w.report.Address) // The addresses without a port count as one host.
 	return host

@@ -128,7 +128,8 @@ func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
 	}
 	deferred := &deferrals{reader: reader, cycle: cycle}
 	deferred.allowAdditions(min(maxSmallFamilyVersions, s.options.MaxShardVersions))
-	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions, deferred)
+	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions,
+		s.registry.Load().countHosts(), deferred)
 	if err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ const (
 	scanPageSize = 8192
 	// maxShardReferences ends a shard of large files before it reaches its limit of versions.
 	maxShardReferences = 32 << 20
+	// maxShardParts is the ratio of the largest shard to the smallest. Each shard costs a message to every server.
+	maxShardParts = 10
 	// maxVersionReferences caps one version's estimate, so that huge sparse files cannot inflate the plan.
 	maxVersionReferences = maxShardReferences / 256
 )
@@ -137,20 +139,24 @@ func scanDirtyEntries(
 }
 
 // findShardBoundaries splits the cycle's entries into shards. The boundaries only balance the work: the shards tile
-// the whole key space wherever they fall. It also counts the cycle's roots.
+// the whole key space wherever they fall. Within the limits of a shard's size, each of hostCount hosts gets one. It
+// also counts the cycle's roots.
 func findShardBoundaries(
-	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int, deferred *deferrals,
+	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions, hostCount int,
+	deferred *deferrals,
 ) (boundaries []*protocol.VersionKey, rootCount int, err error) {
 	var (
 		versionCount, familyCount int
 		referenceCount            uint64
 		estimatedFamily           block.FamilyID
 	)
+	maxPartCount := min(maxShardParts, maxVersions)
 	for entry := range scanEntries(reader, cycle, namespace.VersionKey{}, deferred) {
 		if err := ctx.Err(); err != nil {
 			return nil, 0, err
 		}
-		if max(versionCount, familyCount) >= maxVersions || referenceCount >= maxShardReferences {
+		if max(versionCount, familyCount) >= maxVersions/maxPartCount ||
+			referenceCount >= maxShardReferences/uint64(maxPartCount) {
 			boundaries = append(boundaries, encodeVersionKey(entry.key))
 			versionCount, familyCount, referenceCount = 0, 0, 0
 		}
@@ -168,7 +174,15 @@ func findShardBoundaries(
 			referenceCount += min(entry.root.Size/uint64(max(entry.root.BlockSize, 1)), maxVersionReferences)
 		}
 	}
-	return boundaries, rootCount, nil
+	return joinParts(boundaries, min(len(boundaries)/max(hostCount, 1)+1, maxPartCount)), rootCount, nil
+}
+
+// joinParts returns the boundaries of shards that have partCount parts each.
+func joinParts(partBoundaries []*protocol.VersionKey, partCount int) (boundaries []*protocol.VersionKey) {
+	for index := partCount - 1; index < len(partBoundaries); index += partCount {
+		boundaries = append(boundaries, partBoundaries[index])
+	}
+	return boundaries
 }
 
 // scanShard returns one page of roots. The check that the cycle is marking and the scan use one snapshot, in which

@@ -17,6 +17,7 @@ import (
 // delivery streams one attempt's results to the servers while the shard is being marked.
 type delivery struct {
 	worker     *Worker
+	pacer      *callPacer
 	recipients []*recipient
 }
 
@@ -30,8 +31,8 @@ type recipient struct {
 	hasFailed bool
 }
 
-func newDelivery(worker *Worker, servers *breaker.Breaker, shard *protocol.ShardID) *delivery {
-	results := &delivery{worker: worker}
+func newDelivery(worker *Worker, servers *breaker.Breaker, pacer *callPacer, shard *protocol.ShardID) *delivery {
+	results := &delivery{worker: worker, pacer: pacer}
 	attempt, partitions := worker.options.Scheduler.Uint64(), worker.routes.groupByServer()
 	for _, address := range slices.Sorted(maps.Keys(partitions)) {
 		sendChunk := func(ctx context.Context, chunk []byte) error {
@@ -80,6 +81,7 @@ func (d *delivery) sendToRecipients(ctx context.Context, send func(*recipient) e
 		if server.hasFailed {
 			continue
 		}
+		d.pacer.waitForTurn(ctx, deliveryByteCost)
 		group.Go(func() error {
 			if err := send(server); err != nil {
 				server.hasFailed = true

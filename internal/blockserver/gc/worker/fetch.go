@@ -18,7 +18,7 @@ import (
 const (
 	// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
 	maxNodesPerCall = 64
-	// A round that fails after stalledRoundDuration has probably waited for a server that is cut off.
+	// A round that fails stalledRoundDuration after its last call began has probably waited for a cut-off server.
 	stalledRoundDuration = time.Second
 )
 
@@ -26,6 +26,7 @@ const (
 type fetcher struct {
 	worker  *Worker
 	servers *breaker.Breaker
+	pacer   *callPacer
 }
 
 // nodeRead is one try to read a node from one replica.
@@ -66,21 +67,29 @@ func (f *fetcher) tryHolders(ctx context.Context, references []mark.Reference, c
 		if len(reads) == 0 {
 			return
 		}
-		roundStart := f.worker.options.Scheduler.Now()
 		group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
 		for _, address := range slices.Sorted(maps.Keys(reads)) {
 			for batch := range slices.Chunk(reads[address], maxNodesPerCall) {
+				f.pacer.waitForTurn(ctx, sumLengths(batch))
 				group.Go(func() error {
 					f.readBatch(ctx, address, batch)
 					return nil
 				})
 			}
 		}
+		lastCallStart := f.worker.options.Scheduler.Now()
 		_ = group.Wait() // Each read holds its own error.
-		if f.worker.options.Scheduler.Now()-roundStart >= stalledRoundDuration && hasUnreadNode(contents) {
+		if f.worker.options.Scheduler.Now()-lastCallStart >= stalledRoundDuration && hasUnreadNode(contents) {
 			f.probeServers(ctx)
 		}
 	}
+}
+
+func sumLengths(reads []nodeRead) (byteCount int) {
+	for _, read := range reads {
+		byteCount += int(read.reference.Pointer.Length)
+	}
+	return byteCount
 }
 
 func hasUnreadNode(contents []mark.Content) bool {

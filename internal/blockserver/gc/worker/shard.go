@@ -69,9 +69,10 @@ func (w *Worker) markShard(ctx context.Context, shard *protocol.ShardID) (*proto
 	if err := w.updateRoutes(ctx, servers); err != nil {
 		return nil, err
 	}
-	results := newDelivery(w, servers, shard)
+	pacer := newCallPacer(w.options.Scheduler, w.getPollInterval())
+	results := newDelivery(w, servers, pacer, shard)
 	pass := w.marker.StartPass(shard.Cycle.GetNumber(), shardEnvironment{
-		&fetcher{w, servers}, results, &rateLimiter{worker: w, updateTime: w.options.Scheduler.Now()},
+		&fetcher{w, servers, pacer}, results, &rateLimiter{worker: w, updateTime: w.options.Scheduler.Now()},
 	})
 	var marked []block.FamilyID
 	request := &protocol.ScanShardRequest{Shard: shard}
