@@ -45,6 +45,7 @@ func (r *report) printPhase(p *phase) {
 				kind.name, rate, rate/float64(len(r.hosts[roleBlockServer])), sum.Latencies.GetPercentile(50),
 				sum.Latencies.GetPercentile(99), sum.Latencies.GetPercentile(100), sum.Latencies.CountOperations(),
 				sum.FailedCount)
+			r.printHostPercentiles(p, p.workload+"_"+kind.name, kind.p99Limit)
 		}
 	}
 	if p.workload != "catalog" || r.isCatalogAlone() {
@@ -52,6 +53,18 @@ func (r *report) printPhase(p *phase) {
 			r.printMetrics(role, p)
 		}
 	}
+}
+
+// printHostPercentiles tells a slow load host from a slow cluster. The verdicts use the operations of all hosts.
+func (r *report) printHostPercentiles(p *phase, kind string, p99Limit time.Duration) {
+	var p99s []time.Duration
+	for _, latencies := range r.hostLatencies {
+		p99s = append(p99s, latencies.SumSeconds(kind, p.start, p.end).Latencies.GetPercentile(99))
+	}
+	slices.Sort(p99s)
+	timelyCount, _ := slices.BinarySearch(p99s, p99Limit+1)
+	fmt.Fprintf(r.output, "          p99 by load host: median=%s max=%s, within the limit on %d of %d\n",
+		p99s[len(p99s)/2], p99s[len(p99s)-1], timelyCount, len(p99s))
 }
 
 // printMetrics prints "SUM(MAXIMUM)" over the hosts, of the rate of each counter and of the peak of each gauge.

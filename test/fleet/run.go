@@ -19,7 +19,9 @@ const roleBlockServer, roleCatalog, roleLoad, roleCatalogLoad = "block-server", 
 
 // run is the merged content of the hosts' log directories.
 type run struct {
-	latencies load.Timeline
+	// latencies is the sum of hostLatencies, which has an element for each load host.
+	latencies     load.Timeline
+	hostLatencies []load.Timeline
 	// phases is sorted by start.
 	phases []*phase
 	// hosts maps a role to the metrics of each of its hosts.
@@ -108,6 +110,7 @@ func (r *run) addReducedLatencies(line string) error {
 	var added load.Timeline
 	err := json.Unmarshal([]byte(line), &added)
 	r.latencies.AddTimeline(added)
+	r.hostLatencies = append(r.hostLatencies, added)
 	return err
 }
 
