@@ -56,3 +56,25 @@ A publish with its reads cost 26 ms of CPU time in our processes, against the ba
 
 **The second question,** written before run 2: with a timeout for each operation, reads that hedge to a second proxy, marking on many hosts and a paced fallback to the replicas, do the tails and the collapse go, and what
 is the next limit? Each cause of run 1 needed hosts of unequal speed or 10,000 clients' packets at the replicas, so the cluster is the same. The side loads now come before the overload.
+
+## Run 2, on 06138958
+
+The same cluster on other hosts, 216 core-hours. **No operation failed through a killed and a paused leader, lost proxies and a cut rack, and the cluster recovered from the overload and the power loss. The reads' p99 missed its limit in every phase.**
+All 200 load processes reported no wrong answer, and the four histories passed.
+
+| phase | publish p50; p99 | read p50; p99 | read p99 of the median load host | hosts within 100 ms, of 40 |
+| --- | --- | --- | --- | --- |
+| target, 80 s | 72; 380 ms | 29; **140 ms** | 87 ms | 32 |
+| rack cut, 41 s | 65; **760 ms** | 28; **260 ms** | 85 ms | 37 |
+| 2,700 merged commits a second, whose p99 was 460 ms | 67; 270 ms | 28; **110 ms** | 76 ms | 37 |
+| 64 large commits, of which 10 of 76 failed | 82; 340 ms | 30; **120 ms** | 95 ms | 32 |
+| 3,000 strict writers, at **16** a second | 72; 430 ms | 30; **160 ms** | 86 ms | 33 |
+
+Under four times the load, 6,051 publishes and 37,629 reads a second were timely. About 1% of the operations then took 15 to 25 s for another 20 s, and for the 50 s after the power loss.
+
+- **The leader's host is the median's cause.** The kernel's smoothed round trip to it was 7 to 13 ms, against 2 ms between two followers and a least of 0.65. It handled 19,000 packets a second each way, with two serial tunnel processes at
+  55% to 64% of a core each. A follower's read waited 6 to 10 ms for its confirmation, and only 1 to 4 ms for its applier.
+- **Starved load hosts are the tail's cause.** Three of them lost 3 to 5 of their 8 cores for most of the run, and each is 2.5% of the load. In the worst seconds, over 60% of one host's reads took over 100 ms, and under 1% of the median host's.
+  A host's steal during the fill did not predict it, so they cannot be replaced beforehand. The report now has each phase's p99 by load host; its verdicts still count every operation.
+- **A guess that was at best partly right:** most spikes coincided with marks of 130,000 to 290,000 nodes a second, so marks are now paced and spread over all hosts. The load hosts' steal peaked in the same seconds, and explains the spikes
+  better. Whether the marks caused that steal, on shared machines, is unknown.
