@@ -21,12 +21,14 @@ modelled as 10 ms and four messages. The load is four times the target's for 8 t
 | refusals after 50 ms once shedding has begun | 857 | **p99 of 7 to 14 s** for over 5 s |
 | shed operations resume one at a time | 949 | normal after 2 s |
 | the window ignores two slow medians in a row | 891 to 924 | the same, with a p99 of up to 100 ms while the backlog drains |
+| resumption at half the pace, newest first | 956 | a p99 of 36 to 49 ms from second 1 on |
 
 - **A floor that is safe for the usual load is too high for an overload.** A read crosses the proxy's link ten times, so 20 reads in progress made each take over 100 ms.
 - **Late refusals synchronize the clients.** In one second every client had several reads in the queue, so all were refused, paused and resumed together. The link was full, but in the pauses it served only late reads.
   Refusing early at all times had been wrong too: at the target's rate, stalls of 200 ms held clients back for seconds.
 - **Tokens do not pace a backlog.** Each resumed lookup succeeded and refunded the next, so 15,000 operations reached the window within a second. Their refusals filled the link, and new reads were shed.
-- The last row costs a little goodput. Without it, one stall would cut the window to the mean concurrency, at which requests queue.
+- At half the pace and oldest first, operations from just after the overload expired behind the backlog.
+- Ignoring two medians costs a little goodput. Without it, one stall would cut the window to the mean concurrency, at which requests queue.
 
 | wrong guess about the slow recovery | p99 of new reads with the change |
 | --- | --- |

@@ -24,6 +24,13 @@ The usual delay of a hedge, a multiple of the client's own percentile, would gro
 
 In virtual time, with 100 clients on 8 proxies of which one adds 300 ms, the p99 of 10,000 lookups was 50 ms in five runs, and no client stayed. With every proxy at 60 ms, hedges added 7% while the delay adapted.
 
+## At full size
+
+The next run had hedges, with other changes and on other hosts. At the target's rate no proxy shed a request. The one that lost 1.8 cores served 108 walks a second in 22 ms, and the fast ones 600 to 800 in 8 to 9 ms.
+Reads had a p99 of 140 ms instead of 5.4 s. **What remains is mostly on the clients' own hosts:** of the reads of the median load host, 0.1% to 0.9% took over 100 ms, and of one that lost 4.9 of its 8 cores, 81%.
+
+After an overload and after a power loss, weak proxies kept shedding for 15 to 50 s. By the code, the resumed operations used up the tokens that hedges need. They now leave four hedges' worth, and a client also moves when it is shed.
+
 ## Slow block hosts
 
 8% of the block servers' hosts took 15 to 60 ms for a put, against 3. A put waits for three, and a quiet client kept its partition for 16 puts. Through a proxy it now draws another after a put that took 1.5 times its median.

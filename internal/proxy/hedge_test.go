@@ -96,3 +96,41 @@ func TestHedgesAddFewRequestsWhenEveryProxyIsSlow(t *testing.T) {
 		require.Less(t, count, quietClientCount*quietLookupCount*11/10)
 	})
 }
+
+// sheddingCaller refuses the lookups at the addresses for which isShedding holds.
+type sheddingCaller struct {
+	rpc.Caller
+	isShedding func(address string) bool
+}
+
+func (c sheddingCaller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	if method == protocol.Lookup.Descriptor && c.isShedding(address) {
+		return rpc.Message{}, &errcode.Error{Code: errcode.Overloaded, RetryDelay: time.Second}
+	}
+	return c.Caller.Call(ctx, address, method, body, payload)
+}
+
+func TestClientLeavesSheddingProxyButObeysTheNextOne(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		var sheddingAddresses []string
+		network := sheddingCaller{&caller{c, rpc.Peer{Name: "artist"}, t.Context()}, func(address string) bool {
+			return slices.Contains(sheddingAddresses, address)
+		}}
+		client := catalogclient.New(sched.System, network, replicaAddresses, clientTimeout)
+		client.UseProxies(c.proxies)
+		measureLookup := func() time.Duration {
+			start := time.Now()
+			_, err := c.lookUp(client, "/file")
+			require.NoError(t, err)
+			return time.Since(start)
+		}
+		measureLookup()
+		sheddingAddresses = append(sheddingAddresses, client.GetProxy())
+		require.Less(t, measureLookup(), 200*time.Millisecond)
+		require.NotContains(t, sheddingAddresses, client.GetProxy())
+		sheddingAddresses = append(sheddingAddresses, client.GetProxy())
+		require.Greater(t, measureLookup(), time.Second)
+	})
+}

@@ -27,6 +27,8 @@ const (
 	capacity Cost = 250
 	// failoverReserve is left to the first failovers of a call, so that calls which keep failing do not delay them.
 	failoverReserve Cost = 50
+	// resumptionReserve is left by operations that were shed, so that the hedges of new ones can find a faster proxy.
+	resumptionReserve = failoverReserve + 4*HedgeCost
 )
 
 // A late operation would displace a new one. So it is retried only once no new one has been shed for quietFactor times
@@ -36,7 +38,7 @@ const quietFactor, minQuietTime = 2, 50 * time.Millisecond
 // Shed operations resume one at a time, at first a RetryDelay/resumeDivisor apart. Each shortens that interval by
 // 1/accelerationDivisor, and each refusal doubles it, up to maxResumeInterval. Tokens cannot pace them: the success of
 // an operation's lookup says nothing about its later requests.
-const resumeDivisor, accelerationDivisor, maxResumeInterval = 4, 16, 500 * time.Millisecond
+const resumeDivisor, accelerationDivisor, maxResumeInterval = 2, 32, time.Second
 
 // probeBackoff paces the retries that an exhausted Budget still allows. A retry that succeeds restarts it.
 var probeBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: time.Second, Factor: 1.25}
@@ -51,7 +53,7 @@ type Budget struct {
 	mutex  sync.Mutex
 	tokens Cost
 	// waiters is sorted by retryCount: the retries of a call that keeps failing are the least likely to succeed. Those
-	// that resume an operation come last.
+	// that resume an operation come last, newest first: if some must expire, those are the ones that are latest already.
 	waiters []*waiter
 	// probeCount is the number of probes since a retry last succeeded.
 	probeCount    int
@@ -168,7 +170,7 @@ func (b *Budget) addWaiter(added *waiter) {
 		if other.isResumption != added.isResumption {
 			return other.isResumption
 		}
-		return other.retryCount > added.retryCount
+		return other.retryCount > added.retryCount || added.isResumption && other.retryCount == added.retryCount
 	})
 	b.waiters = slices.Insert(b.waiters, index, added)
 }

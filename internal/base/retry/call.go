@@ -66,9 +66,11 @@ func (c *Call) WaitForFailover(ctx context.Context, deadline time.Duration) bool
 func (c *Call) waitForTokens(ctx context.Context, deadline time.Duration, isResumption bool) bool {
 	c.retryCount++
 	c.isCharged = true
-	return c.budget.waitForTokens(ctx, &waiter{
-		retryCount: c.retryCount, reserve: failoverReserve * Cost(min(c.backoffCount, 1)), isResumption: isResumption,
-	}, deadline)
+	own := &waiter{retryCount: c.retryCount, reserve: failoverReserve * Cost(min(c.backoffCount, 1))}
+	if own.isResumption = isResumption; isResumption {
+		own.reserve = resumptionReserve
+	}
+	return c.budget.waitForTokens(ctx, own, deadline)
 }
 
 // WaitForRetry precedes any other retry, after a try that has failed with cause.

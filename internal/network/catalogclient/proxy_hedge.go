@@ -2,10 +2,13 @@ package catalogclient
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -25,6 +28,9 @@ const (
 	// minSwitchInterval. It is itself replaced after maxLossCount losses in a row.
 	maxWinDistance, maxLossCount = 16, 16
 	minSwitchInterval            = time.Second
+	// It also replaces one that sheds a new read, at most once in minRefusalSwitchInterval. While all proxies shed, that
+	// costs a handshake, and spreads the clients by the proxies' capacities.
+	minRefusalSwitchInterval = 5 * time.Second
 )
 
 // proxyHedger is an rpc.Caller that repeats a slow read at a standby proxy, and moves the client there if that keeps
@@ -37,14 +43,14 @@ type proxyHedger struct {
 	lookupDelay, blockDelay time.Duration
 	pendingCount, lossCount int
 	// readsSinceWin counts from the last hedge that has won.
-	readsSinceWin  int
-	nextSwitchTime time.Duration
+	readsSinceWin                         int
+	nextSwitchTime, nextRefusalSwitchTime time.Duration
 }
 
 func newProxyHedger(client *Client) *proxyHedger {
 	return &proxyHedger{
 		client: client, lookupDelay: initialHedgeDelay, blockDelay: initialHedgeDelay, readsSinceWin: maxWinDistance,
-		nextSwitchTime: client.scheduler.Now(),
+		nextSwitchTime: client.scheduler.Now(), nextRefusalSwitchTime: client.scheduler.Now(),
 	}
 }
 
@@ -94,6 +100,10 @@ func (h *proxyHedger) Call(
 	if stop(); read.hasEnded.CompareAndSwap(false, true) {
 		if !read.hasHedge.Load() {
 			h.recordUnhedgedRead(delay)
+		}
+		if errors.Is(err, errcode.Overloaded) && h.leaveSheddingProxy(address) {
+			// The refusal's RetryDelay does not apply to the next proxy.
+			err = errcode.Overloaded.Errorf("%s", err.Error())
 		}
 		return response, err
 	}
@@ -149,6 +159,23 @@ func (h *proxyHedger) endHedge(delay *time.Duration, address, standby string, ha
 	}
 }
 
+// leaveSheddingProxy reports whether the client has moved from the proxy at address.
+func (h *proxyHedger) leaveSheddingProxy(address string) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	now := h.client.scheduler.Now()
+	if now < h.nextRefusalSwitchTime {
+		return false
+	}
+	standby := h.client.proxies.findStandby(address)
+	if standby == "" {
+		return false
+	}
+	h.nextRefusalSwitchTime = now + minRefusalSwitchInterval
+	h.client.proxies.replaceProxy(address, standby)
+	return true
+}
+
 // hasStandby reports whether address is the proxy in use, and the cluster has another.
 func (s *proxySelector) hasStandby(address string) bool {
 	s.mutex.Lock()
@@ -156,7 +183,7 @@ func (s *proxySelector) hasStandby(address string) bool {
 	return address == s.address && len(s.proxies) > 1
 }
 
-// findStandby returns the preferred proxy apart from the one at address, or "".
+// findStandby returns the preferred proxy that is up, apart from the one at address, or "".
 func (s *proxySelector) findStandby(address string) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -164,7 +191,8 @@ func (s *proxySelector) findStandby(address string) string {
 		return s.address
 	}
 	for _, candidate := range s.rankProxies() {
-		if candidate != address {
+		isUp := func(proxy *protocol.Proxy) bool { return proxy.Address == candidate && proxy.Up }
+		if candidate != address && slices.ContainsFunc(s.proxies, isUp) {
 			return candidate
 		}
 	}

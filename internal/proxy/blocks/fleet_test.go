@@ -410,7 +410,7 @@ func TestFleetKeepsItsGoodputOnSaturatedLink(t *testing.T) {
 		require.Greater(t, readCount, overloadSeconds*readRate)
 		require.Greater(t, publishCount, overloadSeconds*publishRate)
 		// The backlog is still draining.
-		require.Less(t, result.reads.getPercentile(90, overloadSeconds+recoverySeconds), 100*time.Millisecond)
+		result.requireLimits(t, overloadSeconds+recoverySeconds)
 	})
 }
 

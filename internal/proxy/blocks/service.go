@@ -26,7 +26,7 @@ const blockCost = 32 << 10
 var (
 	readQueueOptions = flow.Options{
 		Name: "the proxy", Capacity: 128 << 20, MaxWaitingCost: 256 << 20,
-		TargetDelay: 10 * time.Millisecond, MaxDelay: time.Second, OverloadDelay: 50 * time.Millisecond,
+		TargetDelay: 5 * time.Millisecond, MaxDelay: time.Second, OverloadDelay: 30 * time.Millisecond,
 	}
 	putQueueOptions = flow.Options{
 		Name: "the proxy", Capacity: 256 << 20, MaxWaitingCost: 128 << 20,
