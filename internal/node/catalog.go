@@ -187,6 +187,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	return serveNode(ctx, node.Node, &mux, serverOptions,
 		newServingTask(node.Node, handler), newLabelTask(node.Node, node.Rack, catalog, server.Database.GetLocalLevel),
 		watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
+		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, state.ComputeMemoryBudget()) }),
 		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run), newInfallibleTask(keepalives.Run),
 		newInfallibleTask(auditArchiver.Run),
 		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))

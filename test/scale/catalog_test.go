@@ -95,7 +95,7 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 		require.NoError(b, err)
 		versionCount++
 	}
-	require.Equal(b, versionsPerFile, versionCount)
+	require.EqualValues(b, *versionsPerFile, versionCount)
 	return c
 }
 

@@ -1,6 +1,7 @@
 package scale_test
 
 import (
+	"flag"
 	"fmt"
 	"runtime"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
+var versionsPerFile = flag.Uint64("versions-per-file", 10, "versions of each generated file, at least 2")
+
 // The prefixes are those of the catalog's stored format.
 var (
 	entries        = state.NewTable[protocol.FileInfo](1)
@@ -27,11 +30,10 @@ var (
 )
 
 const (
-	directoryCount  = 10
-	versionsPerFile = 10
-	fileSize        = 2 << 30
-	modifiedTime    = 1_800_000_000e9
-	author          = "artist"
+	directoryCount = 10
+	fileSize       = 2 << 30
+	modifiedTime   = 1_800_000_000e9
+	author         = "artist"
 	// supersededEpoch is never reached, so the generated versions stay retained under any retention setting.
 	supersededEpoch = 1 << 30
 
@@ -53,7 +55,7 @@ func (n namespace) formatPath(file uint64) string {
 	return "/" + formatDirectoryName(file/n.filesPerDirectory) + "/" + formatFileName(file)
 }
 
-func getInode(file uint64) uint64 { return firstFileInode + file*versionsPerFile }
+func getInode(file uint64) uint64 { return firstFileInode + file**versionsPerFile }
 
 func getFamily(file uint64) uint64 { return file + 1 }
 
@@ -72,7 +74,7 @@ func (n namespace) newEntry(index uint64) (*catalogpb.Location, *protocol.FileIn
 			&protocol.FileInfo{Type: protocol.FileType_FILE_TYPE_DIRECTORY, Inode: inode, Version: inode, Mode: 0o755}
 	}
 	file := index - directoryCount
-	version := getInode(file) + versionsPerFile - 1
+	version := getInode(file) + *versionsPerFile - 1
 	return &catalogpb.Location{Parent: firstDirectoryInode + file/n.filesPerDirectory, Name: formatFileName(
 			file)}, &protocol.FileInfo{
 			Inode: getInode(file), Version: version, Root: newRoot(getFamily(file), version),
@@ -81,12 +83,12 @@ func (n namespace) newEntry(index uint64) (*catalogpb.Location, *protocol.FileIn
 }
 
 func newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
-	file, version := index/versionsPerFile, firstFileInode+index
+	file, version := index/(*versionsPerFile), firstFileInode+index
 	row := &catalogpb.Version{Family: getFamily(file), Inode: getInode(file)}
 	if version != row.Inode {
 		row.Previous = version - 1
 	}
-	if index%versionsPerFile < versionsPerFile-1 {
+	if index%*versionsPerFile < *versionsPerFile-1 {
 		row.SupersededEpoch, row.Author, row.ModifiedTime = supersededEpoch, author, modifiedTime+int64(version)
 	}
 	return state.NewKey(version), row
@@ -94,7 +96,7 @@ func newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
 
 // importFiles adds the files to the state of a new catalog.
 func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
-	entryCount, versionCount := directoryCount+n.countFiles(), versionsPerFile*n.countFiles()
+	entryCount, versionCount := directoryCount+n.countFiles(), *versionsPerFile*n.countFiles()
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	importRows(&group, machine, entries, entryCount, func(index uint64) (state.Key, *protocol.FileInfo) {
@@ -108,14 +110,14 @@ func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
 	importRows(&group, machine, versions, versionCount, newVersionRow)
 	importRows(&group, machine, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
 		version := firstFileInode + index
-		return state.NewKey(getFamily(index/versionsPerFile), version), &catalogpb.VersionRoot{
+		return state.NewKey(getFamily(index/(*versionsPerFile)), version), &catalogpb.VersionRoot{
 			Root: newRoot(0, version), CreatedRevision: 1,
 		}
 	})
 	importRows(&group, machine, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
 		return state.NewKey(firstDirectoryInode + index), &catalogpb.Usage{LogicalBytes: n.filesPerDirectory * fileSize}
 	})
-	const supersededPerFile = versionsPerFile - 1
+	supersededPerFile := *versionsPerFile - 1
 	importRows(&group, machine, purgeQueue, supersededPerFile*n.countFiles(),
 		func(index uint64) (state.Key, *catalogpb.Task) {
 			return state.NewKey(supersededEpoch, getInode(index/supersededPerFile)+index%supersededPerFile), &catalogpb.Task{

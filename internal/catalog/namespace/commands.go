@@ -45,7 +45,7 @@ func RegisterCommands(machine *state.Machine) {
 	setSettingsCommand.Register(machine, applySetSettings)
 	advanceEpochCommand.Register(machine, applyAdvanceEpoch)
 	runTasksCommand.Register(machine, applyRunTasks)
-	runTasksCommand.RegisterPrefetch(machine, prefetchTasks)
+	runTasksCommand.RegisterPrefetch(machine, new(taskPrefetcher).prefetchTasks)
 	setQuotaCommand.Register(machine, applySetQuota)
 	openLeaseCommand.Register(machine, applyOpenLease)
 	renewLeaseCommand.Register(machine, applyRenewLease)

@@ -5,6 +5,8 @@ import "github.com/KimMachineGun/automemlimit/memlimit"
 const (
 	baseCacheSize = 256 << 20
 	maxCacheSize  = 4 << 30
+	// baseMemoryBudget is for the log, the connections and the requests.
+	baseMemoryBudget = 2 << 30
 	// maxBufferSize holds about as many writes as the log between two checkpoints causes.
 	maxBufferSize = 128 << 20
 	// The cache is on Go's heap, where it takes twice its size, and the kernel caches the compressed files.
@@ -20,3 +22,7 @@ func ComputeCacheSize() int64 {
 	}
 	return int64(min(max(memorySize/memoryPerCacheByte, baseCacheSize), maxCacheSize))
 }
+
+// ComputeMemoryBudget returns the heap within which a replica should stay. Full caches take over half of it, and by
+// default Go would let garbage double them.
+func ComputeMemoryBudget() int64 { return 3*ComputeCacheSize() + baseMemoryBudget }

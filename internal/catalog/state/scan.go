@@ -22,7 +22,7 @@ func (v *view) mergeWrites(storedRows iter.Seq2[[]byte, []byte], lower, upper []
 					stored = written
 				}
 			}
-			cursor.lower = append(append(cursor.lower[:0], key...), 0)
+			cursor.passKey(key)
 			return !stored.exists || yield(key, stored.value)
 		}
 		yieldWritesBefore := func(end []byte) bool {
@@ -34,7 +34,12 @@ func (v *view) mergeWrites(storedRows iter.Seq2[[]byte, []byte], lower, upper []
 			return true
 		}
 		for key, value := range storedRows {
-			if !yieldWritesBefore(key) || !yieldRow(key, row{value, true}) {
+			if bytes.Compare(key, cursor.findKey()) < 0 {
+				cursor.passKey(key)
+				if !yield(key, value) {
+					return
+				}
+			} else if !yieldWritesBefore(key) || !yieldRow(key, row{value, true}) {
 				return
 			}
 		}
@@ -49,11 +54,18 @@ type bufferCursor struct {
 	// firstKeys has each buffer's last result of findFirstKey, when the view had newKeyCount.
 	firstKeys   [][]byte
 	newKeyCount int
+	// lowest is the last result of findKey, or nil.
+	lowest []byte
 }
+
+func (c *bufferCursor) passKey(key []byte) { c.lower = append(append(c.lower[:0], key...), 0) }
 
 // findKey returns the lowest key from lower on that may have a write in the view, or else upper. A command's scan sees
 // the writes that its loop body makes ahead of its position.
 func (c *bufferCursor) findKey() []byte {
+	if c.newKeyCount == c.view.newKeyCount && bytes.Compare(c.lowest, c.lower) >= 0 {
+		return c.lowest
+	}
 	lowest, index := c.upper, 0
 	for buffer := range c.view.visitBuffers {
 		if index == len(c.firstKeys) {
@@ -67,6 +79,7 @@ func (c *bufferCursor) findKey() []byte {
 		}
 		index++
 	}
+	c.lowest = lowest
 	return lowest
 }
 

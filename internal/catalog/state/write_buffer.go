@@ -30,9 +30,12 @@ type tableKeys struct {
 	unsortedMutex sync.Mutex // guards unsorted
 	unsorted      []position
 
-	sortedMutex sync.Mutex // guards sorted
-	// Few tables are scanned, so keys move to sorted on demand.
-	sorted *btree.BTreeG[[]byte]
+	sortedMutex sync.Mutex // guards the fields below
+	// Few tables are scanned, so keys move to sorted on demand. Those above a scan's range, such as the tasks that are not
+	// due, wait in postponed until a scan reaches lowestPostponed.
+	sorted          *btree.BTreeG[[]byte]
+	postponed       []position
+	lowestPostponed []byte
 }
 
 func newWriteBuffer(generation uint64, expectedKeyCount int) *writeBuffer {
@@ -89,14 +92,14 @@ func (b *writeBuffer) findWrite(hash uint64, key []byte, end position) (_ row, i
 // is empty.
 func (b *writeBuffer) findFirstKey(lower, upper []byte) []byte {
 	for prefix := int(lower[0]); bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
-		if key := b.findKeyInTable(&b.tables[prefix], lower); key != nil && bytes.Compare(key, upper) < 0 {
+		if key := b.findKeyInTable(&b.tables[prefix], lower, upper); key != nil && bytes.Compare(key, upper) < 0 {
 			return key
 		}
 	}
 	return upper
 }
 
-func (b *writeBuffer) findKeyInTable(table *tableKeys, lower []byte) (first []byte) {
+func (b *writeBuffer) findKeyInTable(table *tableKeys, lower, upper []byte) (first []byte) {
 	table.sortedMutex.Lock()
 	defer table.sortedMutex.Unlock()
 	table.unsortedMutex.Lock()
@@ -110,9 +113,23 @@ func (b *writeBuffer) findKeyInTable(table *tableKeys, lower []byte) (first []by
 		table.sorted = btree.NewBTreeGOptions(func(left, right []byte) bool { return bytes.Compare(left, right) < 0 },
 			btree.Options{NoLocks: true})
 	}
+	if len(table.postponed) > 0 && bytes.Compare(table.lowestPostponed, upper) < 0 {
+		for _, address := range table.postponed {
+			key, _, _ := b.readRecord(address)
+			table.sorted.Load(key)
+		}
+		table.postponed = table.postponed[:0]
+	}
 	for _, address := range unsorted {
 		key, _, _ := b.readRecord(address)
-		table.sorted.Load(key)
+		if bytes.Compare(key, upper) < 0 {
+			table.sorted.Load(key)
+			continue
+		}
+		if len(table.postponed) == 0 || bytes.Compare(key, table.lowestPostponed) < 0 {
+			table.lowestPostponed = key
+		}
+		table.postponed = append(table.postponed, address)
 	}
 	table.sorted.Ascend(lower, func(key []byte) bool {
 		first = key

@@ -8,9 +8,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 )
 
-// maxCheckpointCount bounds the log at 24 times Config.MaxLogSize while a follower catches up from an image. That must
+// maxCheckpointCount bounds the log at 48 times Config.MaxLogSize while a follower catches up from an image. That must
 // hold the entries of peak load during the transfer of the largest catalog (journal/metadata-scale.md).
-const maxCheckpointCount = 48
+const maxCheckpointCount = 96
 
 // truncation bounds the log. A checkpoint is an index up to which the state machine is durable; there is one for each
 // half of Config.MaxLogSize. The log begins at the checkpoint before the last, so a follower can lag by that half.
