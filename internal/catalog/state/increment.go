@@ -34,7 +34,7 @@ func WriteIncrement(output io.Writer, reader Reader, chain []io.Reader) error {
 	for key, value := range reader.getView().scan(nil, keySpaceEnd) {
 		writeDeletionsBefore(key)
 		hasEarlierRow := bytes.Equal(key, earlierKey)
-		if err == nil && !(hasEarlierRow && bytes.Equal(value, earlierRow.value)) {
+		if err == nil && (!hasEarlierRow || !bytes.Equal(value, earlierRow.value)) {
 			err = writer.writeRow(key, row{value, true})
 		}
 		if err == nil && hasEarlierRow {

@@ -27,6 +27,7 @@ func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func
 		_ = machine.catchDamage(errcode.Unavailable, func() error {
 			snapshot := machine.storage.acquireView()
 			defer snapshot.release()
+			snapshot.isPrefetch = true
 			read(snapshot, decodeCommand[Request](encoded))
 			return nil
 		})

@@ -25,6 +25,8 @@ type view struct {
 	base   *baseSnapshot
 	// newKeyCount counts the keys that the Tx with this view has added to its buffer.
 	newKeyCount int
+	// isPrefetch is true if nothing waits for the view's reads.
+	isPrefetch bool
 	// meter is nil outside RunMetered.
 	meter RowMeter
 }
@@ -63,7 +65,7 @@ func (v *view) get(key []byte) (value []byte, exists bool) {
 	hash := hashKey(key)
 	found, isWritten := v.findWrite(hash, key)
 	if !isWritten {
-		found = v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key)
+		found = v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key, v.isPrefetch)
 	}
 	return found.value, found.exists
 }

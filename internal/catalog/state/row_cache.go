@@ -39,8 +39,9 @@ func newCacheSegment(expectedKeyCount int) *recordTable {
 	return segment
 }
 
-// getRow returns key's row at the start of the write buffer generation, which must be its row in stored.
-func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []byte) row {
+// getRow returns key's row at the start of the write buffer generation, which must be its row in stored. Unless
+// mayWait, it does not cache the row during another insertion, which takes up to 100 ms if it grows a segment.
+func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []byte, mayWait bool) row {
 	segments := c.segments.Load()
 	segment, address := segments.findRecord(hash, key)
 	var content row
@@ -55,7 +56,11 @@ func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []b
 	} else if segment == segments.current {
 		return content
 	}
-	c.writerMutex.Lock()
+	if mayWait {
+		c.writerMutex.Lock()
+	} else if !c.writerMutex.TryLock() {
+		return content
+	}
 	defer c.writerMutex.Unlock()
 	// Otherwise addWrites may already have passed a newer value.
 	if c.generation.Load() <= generation {

@@ -66,7 +66,7 @@ func TestRowCacheSeparatesKeysWithEqualHashes(t *testing.T) {
 		cache.insertRow(hash, []byte(key), row{[]byte(key), true}, 0)
 	}
 	for _, key := range []string{"first", "second"} {
-		require.Equal(t, key, string(cache.getRow(nil, 0, hash, []byte(key)).value))
+		require.Equal(t, key, string(cache.getRow(nil, 0, hash, []byte(key), true).value))
 	}
 }
 
@@ -83,4 +83,15 @@ func TestSnapshotsOfAWriteBufferKeepValuesOfEverySize(t *testing.T) {
 		found, _ := buffer.findWrite(hashKey(key), key, end)
 		require.Equal(t, row{value, true}, found)
 	}
+}
+
+func TestReadDoesNotWaitForAnInsertionIntoTheRowCache(t *testing.T) {
+	machine := openMachine(t, vfs.NewMem())
+	machine.Rewrite(1, func(tx *Tx) { numbers.Put(tx, NewKey(7), &number{Value: 8}) })
+	require.NoError(t, machine.Sync())
+	snapshot := machine.storage.acquireView()
+	defer snapshot.release()
+	snapshot.base.cache.writerMutex.Lock()
+	defer snapshot.base.cache.writerMutex.Unlock()
+	require.EqualValues(t, 8, numbers.Get(snapshot, NewKey(7)).Value)
 }

@@ -129,7 +129,8 @@ func TestFollowerOfAReplacedLeaderServesNoRead(t *testing.T) {
 	require.True(t, w.readWithin(b, 10*time.Millisecond))
 	isReadMessage := func(p packet) bool { return p.hasType(raftpb.MsgReadIndex, raftpb.MsgReadIndexResp) }
 	w.blockPackets(func(p packet) bool {
-		return !p.isWithin(a, b) && !p.isWithin(w.replicas[2:]...) && !(isReadMessage(p) && p.from != a && p.to != a)
+		isFollowerRead := isReadMessage(p) && p.from != a && p.to != a
+		return !p.isWithin(a, b) && !p.isWithin(w.replicas[2:]...) && !isFollowerRead
 	})
 	w.runUntil(livenessTimeout, "the majority has a later term", func() bool {
 		return c.getStatistics().Term > a.getStatistics().Term
