@@ -17,7 +17,7 @@ latency of an overload. A priority orders a queue. It does nothing about the wor
 | **A second window for late requests, which follows the latency that the proxy sees** | Chosen. It is the rule of a scavenger transport such as LEDBAT |
 
 The reads' latency also limits late commits, since the leader answers those quickly while the followers' appliers fall behind.
-The thresholds are absolute. Where replicas are further apart, late requests keep two credits at each proxy, and every eighth try is not late.
+The thresholds are absolute. Where replicas are further apart, late requests keep one credit at each proxy, and every eighth try is not late.
 
 ## Measurement
 
@@ -27,6 +27,9 @@ The thresholds are absolute. Where replicas are further apart, late requests kee
 | --- | --- | --- |
 | reads: p50; p99 | 206 ms; 409 ms | 26 to 27 ms; 63 ms |
 | late commits done when the last read of 3 s has ended | 7,983 | 6,560 to 7,020 |
+
+At full size it did not suffice. The reads' p99 was under a second again 12 s after the overload, and the publishes' after 22 s. Meanwhile the catalog's latency stayed at the thresholds, as intended, and
+the median read took 38 ms. But a few saturated proxies kept shedding 40 to 180 new lookups a second, which then waited behind the whole backlog. The least window was 2 in that run, and is now 1.
 
 **Nearly a mistake:** a commit that waits minutes for a file's turn would have kept its credit of that window, and 16 such commits would have stopped a proxy's whole
 backlog. These credits therefore expire after 250 ms.

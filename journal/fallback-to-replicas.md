@@ -36,3 +36,9 @@ The simulation found this in 2 of 7 runs, once it had TCP's backoff. After a rac
 while a follower's new ones worked, and the leader resigned for reaching fewer servers. A connection that has had three retransmissions in a row
 is now closed when its last call gives up. The next 16 runs had no election. `TCP_RTO_MAX_MS` was rejected: it needs Linux 6.15, and would
 retransmit needlessly when a saturated host's round trip exceeds it.
+
+## The second full-size run
+
+The cluster recovered: the leader's queue was empty 20 s after the loss, and the reads' p99 was 180 ms again after 53 s. The publishes' was still over 20 s when the phase ended after 62 s.
+But every client had still connected to every replica. A restarted proxy refused all users, probes included, until it had fetched the revocations, which needs a leader.
+It now passes probes and forwards meanwhile, since the catalog checks revocations itself. That change has not run at full size.

@@ -24,6 +24,9 @@ the window of block reads, 1,830 to 3,640 reads were in time there. In `TestSatu
 A ping passes no read barrier, so a slow leader or applier does not show in it. Two replicas are pinged and the first answer counts, so a slow follower does not either.
 The first limit needs four delayed samples in a row: a stall of the VM must not add a queue to the tail at the normal load. That condition was added after the runs above.
 
+**At full size,** with this rule and the block path's changes together, four times the load gave 6,051 publishes and 37,629 reads a second within the limits, against 364 publishes before. At the target's rate
+reads waited 0.01 ms for credits on average in the phase with a cut rack, so the rule did not throttle the normal load.
+
 ## What stands in the way
 
 **At 1.8 times the load's capacity, the reads still miss the target.** A refusal costs a quarter of an operation's packets. And a shed lookup waits 3 s, so a client's

@@ -36,3 +36,10 @@ The stalls are invented: the runs on VMs recorded only means.
 
 - The current replica was first probed whenever a read was late, which is always when every replica is slow. It is now probed only together with another.
 - A follower never looked as fast as the leader, whose read has one round trip less, so reads would have stayed at a newly elected leader.
+- At full size a read takes 12 to 20 ms, so some read was always 10 ms late, and the proxies sent 1,400 probes a second. A probe that was about as fast as the current replica now counts for 2 s,
+  and the current replica's own reads replace its probes. The test above then has 12 probes instead of 21.
+
+## At full size
+
+In the second run with blocks, a killed and a paused leader failed none of 3.7 million operations. A lookup took 19 ms at a proxy and 12 in the replica, on average, at the target's rate.
+The run changed too much else to say what the routing gained there.

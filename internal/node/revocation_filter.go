@@ -38,6 +38,8 @@ type revocationFilter struct {
 	changed sched.Signal
 	// identities is nil until a catalog replica has sent them.
 	identities atomic.Pointer[protocol.IdentityList]
+	// earlyMethods are served to users before the first fetch.
+	earlyMethods []*rpc.Descriptor
 	// askProxies adds to relayed, which is nil while the source answers.
 	askProxies func(context.Context)
 	relayed    atomic.Pointer[protocol.RevocationList]
@@ -55,7 +57,11 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 					return rpc.Message{}, errcode.Unavailable.Errorf("%s", err.Error())
 				}
 			}
-			if err := filter.checkPeer(rpc.GetPeer(ctx), method); err != nil {
+			peer := rpc.GetPeer(ctx)
+			if filter.list.Load() == nil && peer.IsRevocable() && slices.Contains(filter.earlyMethods, method) {
+				return next(ctx, body, payload)
+			}
+			if err := filter.checkPeer(peer, method); err != nil {
 				return rpc.Message{}, err
 			}
 			return next(ctx, body, payload)
@@ -72,6 +78,10 @@ func installRemoteRevocationFilter(mux *rpc.Mux, catalog *catalogclient.Client) 
 		return catalogclient.Call(ctx, catalog, protocol.ListRevocations, request)
 	})
 	filter.waitForChange = (&revocationWatch{catalog: catalog}).waitForChange
+	// Only a proxy has these methods. After a power loss, the clients that it refused would all turn to the replicas. The
+	// catalog checks the origin of a forwarded request itself, and the other two reveal no file.
+	filter.earlyMethods = append(protocol.ListForwardedMethods(),
+		protocol.ProbeProxy.Descriptor, protocol.Watch.Descriptor)
 	return filter
 }
 

@@ -15,7 +15,7 @@ import (
 const (
 	backlogPeriod = 50 * time.Millisecond
 	// minBacklogWindow lets late operations progress whatever the latency. They start with initialBacklogWindow.
-	minBacklogWindow, initialBacklogWindow = 2, 16
+	minBacklogWindow, initialBacklogWindow = 1, 16
 	// maxBacklogHoldTime frees the window of requests that wait for a turn or a lock.
 	maxBacklogHoldTime = 250 * time.Millisecond
 )

@@ -71,3 +71,19 @@ func TestProxyAdministersNothingAndForwardsNothingAfterItsRemoval(t *testing.T) 
 	}, func() any { return lookUp() })
 	require.ErrorContains(t, lookUp(), "was removed")
 }
+
+func TestProxyThatRestartsWithoutACatalogPassesProbesAndServesNoBlock(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	artist, proxyAddress := addUser(t, cluster, "artist", "/show"), getAddress(t, cluster, "proxy-1")
+	require.NoError(t, cluster.Down(t.Context()))
+	require.NoError(t, cluster.StartNode(t.Context(), "proxy-1"))
+	probe := func() error {
+		_, err := protocol.ProbeProxy.Call(t.Context(), artist.Caller, proxyAddress, &protocol.ProxyProbe{})
+		return err
+	}
+	testwait.Until(t, clustertest.Timeout, pollInterval, func() bool { return probe() == nil },
+		func() any { return probe() })
+	_, err := protocol.ProxyGet.Call(t.Context(), artist.Caller, proxyAddress, &protocol.ProxyGetRequest{})
+	require.ErrorIs(t, err, errcode.Unavailable)
+}

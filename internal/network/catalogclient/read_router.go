@@ -19,10 +19,12 @@ const (
 	// leaderMargin more, because commits need its time.
 	moveMargin   = 10 * time.Millisecond
 	leaderMargin = 25 * time.Millisecond
-	// A probe justifies a move for probeFreshness, and prevents a useless probe for probeLifetime.
-	probeFreshness   = 3 * routingInterval
-	probeLifetime    = 250 * time.Millisecond
-	readProbeTimeout = time.Second
+	// A probe justifies a move for probeFreshness, and prevents a useless probe for probeLifetime, or for
+	// fastProbeLifetime if it was about as fast as the current replica.
+	fastProbeLifetime = 2 * time.Second
+	probeFreshness    = 3 * routingInterval
+	probeLifetime     = 250 * time.Millisecond
+	readProbeTimeout  = time.Second
 	// The timeout of a read at a replica other than the current one grows by timeoutFactor with each expiry, so that a
 	// read which is slow everywhere completes.
 	timeoutFactor = 4
@@ -46,7 +48,7 @@ type readRouter struct {
 	// rank selects the assigned follower.
 	rank    int
 	address string
-	// latency is that of the last successful probe of the replica at address.
+	// latency is a moving average of the answers of the replica at address.
 	latency time.Duration
 	// hasFailed means that it has failed a read at failureTime, and answered none that began well after that.
 	hasFailed   bool
@@ -133,13 +135,20 @@ func (r *readRouter) endTry(ended *routedTry, err error, isInterrupted bool) (is
 	switch {
 	case ended.address != r.address:
 	case isAnswer(err):
-		r.lastAnsweredStart = max(r.lastAnsweredStart, ended.start)
+		r.recordAnswer(ended.start)
 		r.hasFailed = r.hasFailed && ended.start < r.failureTime+probeLifetime/2
 	case isReplicaFailure(err) && !isInterrupted && !ended.isExpired && !r.hasFailed:
 		r.hasFailed, r.failureTime = true, r.scheduler.Now()
 		r.routeReads()
 	}
 	return ended.isExpired
+}
+
+// recordAnswer takes the start of a request that the current replica has answered. It requires the mutex.
+func (r *readRouter) recordAnswer(start time.Duration) {
+	r.lastAnsweredStart = max(r.lastAnsweredStart, start)
+	// A single slow read must not outweigh the others.
+	r.latency += (min(r.scheduler.Now()-start, 2*r.latency+moveMargin) - r.latency) / 8
 }
 
 // watchTries runs while tries are in flight.
@@ -208,17 +217,21 @@ func (r *readRouter) hasFastProbe(address string, now, maxLatency time.Duration)
 	if maxLatency <= 0 || probe != nil && probe.isPending {
 		return false
 	}
-	if probe != nil && now-probe.end < probeLifetime {
-		if !probe.hasSucceeded || probe.end-probe.start >= maxLatency {
-			return false
-		}
-		if now-probe.end <= probeFreshness {
+	if probe != nil {
+		latency, age := probe.end-probe.start, now-probe.end
+		switch isFast := probe.hasSucceeded && latency < maxLatency; {
+		case isFast && age <= probeFreshness:
 			return true
+		case isFast:
+		case age < probeLifetime, age < fastProbeLifetime && probe.hasSucceeded && latency < min(2*r.latency, 4*moveMargin):
+			return false
 		}
 	}
 	r.startProbe(address, now)
-	// The current replica's answer shows that a single read is slow, and not that replica.
-	r.startProbe(r.address, now)
+	// A later answer of the current replica shows that a single read is slow, and not that replica.
+	if newest := r.tries.Back(); newest == nil || now-newest.Value.(*routedTry).start > routingInterval {
+		r.startProbe(r.address, now)
+	}
 	return false
 }
 
@@ -237,7 +250,7 @@ func (r *readRouter) startProbe(address string, now time.Duration) {
 		defer r.mutex.Unlock()
 		probe.end, probe.isPending, probe.hasSucceeded = r.scheduler.Now(), false, err == nil
 		if err == nil && address == r.address {
-			r.latency, r.lastAnsweredStart = probe.end-probe.start, max(r.lastAnsweredStart, probe.start)
+			r.recordAnswer(probe.start)
 		}
 	})
 }

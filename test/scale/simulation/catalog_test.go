@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -115,9 +117,34 @@ func (c *cluster) startCatalog(name string, disk *storetest.Disk, members []cons
 	keepalives.RegisterHandlers(mux)
 	registerNodeCheck(mux, caller, &server.NodeCheck.Clients, &server.NodeCheck.LeaderClock)
 	mux.Wrap(replica.ObserveHeartbeats)
+	mux.Wrap(c.observeDownServers)
 	started.listener.Store(&listener{mux, c.countCatalogRequest})
 	c.runTasks(started, server.Run, keepalives.Run, func(ctx context.Context) { assert.NoError(c.t, replica.Run(ctx)) })
 	return &catalogHost{started, disk, replica, server}
+}
+
+// observeDownServers is an argument of rpc.Mux.Wrap.
+func (c *cluster) observeDownServers(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+	if method != protocol.SendServerHeartbeat.Descriptor {
+		return next
+	}
+	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+		message, err := next(ctx, body, payload)
+		var response protocol.ServerHeartbeatResponse
+		assert.NoError(c.t, proto.Unmarshal(message.Body, &response))
+		for _, name := range response.DownServers {
+			c.downServers.Store(name, true)
+		}
+		return message, err
+	}
+}
+
+// requireOnlyFaultyServersDown checks the servers that any leader has ever declared down.
+func (c *cluster) requireOnlyFaultyServersDown(faulty []*host) {
+	for name := range c.downServers.Range {
+		assert.True(c.t, slices.ContainsFunc(faulty, func(other *host) bool { return other.name == name }),
+			"running server=%s was declared down", name)
+	}
 }
 
 // findLeader returns the running replica that leads in the highest term, or nil.

@@ -68,6 +68,8 @@ type cluster struct {
 	operator *catalogclient.Client
 	// catalogRequestCounts maps the name of a method to an *atomic.Int64 that counts its requests at all replicas.
 	catalogRequestCounts sync.Map
+	// downServers has, as keys, the names that a leader has listed as down.
+	downServers sync.Map
 }
 
 type serverHost struct {

@@ -31,6 +31,7 @@ func TestLimitsHoldWhileARackIsCutOffAndWhenItReturns(t *testing.T) {
 		w.logTimeline(start.start, drain.start)
 
 		w.checkLimits(absent, returned)
+		w.requireOnlyFaultyServersDown(w.racks[formatRack(0)])
 		w.checkFailures(beforeFault.start, drain.start)
 		assert.Equal(t, downCount, absent.downCount)
 		assert.Zero(t, drain.downCount)

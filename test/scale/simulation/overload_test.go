@@ -84,6 +84,7 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 		w.logTimeline(start.start, drain.start)
 
 		w.checkLimits(normalPhases...)
+		w.requireOnlyFaultyServersDown(map[string][]*host{"cut-off-rack": w.racks[formatRack(0)]}[*faultName])
 		w.checkFailures(start.start, start.end)
 		w.checkFailures(beforeFault.start, faulty.end)
 		for _, kind := range operationKinds {
