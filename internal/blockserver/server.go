@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/survey"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -49,6 +50,7 @@ type Server struct {
 	Repair    *repair.Service
 	Collector *worker.Worker
 	Relay     *relay.Service
+	Survey    *survey.Service
 
 	scheduler sched.Scheduler
 	tokenKey  auth.LeaseTokenKey
@@ -95,6 +97,10 @@ func New(options Options) *Server {
 		MaxBufferedKeys: options.MaxBufferedKeys,
 		MaxChunkSize:    options.MaxChunkSize,
 	})
+	server.Survey = survey.NewService(survey.Options{
+		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.Catalog, Stores: server.Stores,
+		GetLevel: server.GetLevel, RequestRepair: server.Repair.RequestRepair,
+	})
 	if options.ListRelays == nil {
 		options.ListRelays = server.Repair.ListRelays
 	}
@@ -125,6 +131,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
 	s.Relay.RegisterHandlers(mux)
+	s.Survey.RegisterHandlers(mux)
 }
 
 // GetLevel returns the highest feature level that a store has recorded.

@@ -10,13 +10,16 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/cli/inspect"
 	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 type getOptions struct {
 	treeFlags
-	version   cowstore.Version
-	selection cowstore.Range
+	version          cowstore.Version
+	selection        cowstore.Range
+	zeroesLostBlocks bool
 }
 
 func newGetCommand(app *application) *cobra.Command {
@@ -61,10 +64,13 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 	command.Flags().Var((*sizeFlag)(&options.selection.Length), "length",
 		"read at most this many bytes (default: to the end)")
 	options.selection.Length = math.MaxInt64
-	for _, name := range []string{"version", "offset", "length"} {
+	command.Flags().BoolVar(&options.zeroesLostBlocks, "zero-lost-blocks", false,
+		"write zeros for the bytes of which no running server has a copy, name them, and exit 1 if there are any")
+	for _, name := range []string{"version", "offset", "length", "zero-lost-blocks"} {
 		command.MarkFlagsMutuallyExclusive("recursive", name)
 	}
 	past.register(command, "version")
+	command.MarkFlagsMutuallyExclusive("snapshot", "at", "zero-lost-blocks")
 	return command
 }
 
@@ -74,12 +80,22 @@ func (a *application) getFile(ctx context.Context, tree source, path, local stri
 		return err
 	}
 	defer reader.Close()
+	var damage *protocol.VersionDamage
+	if options.zeroesLostBlocks {
+		if damage, err = a.findLostRanges(ctx, reader.Info()); err != nil {
+			return err
+		}
+	}
 	copier, stopProgress := a.startTransfer(tree.client)
+	copier.LostRanges = inspect.DecodeRanges(damage.GetRanges())
+	zeroedError := newZeroedError(path, transfer.IntersectRanges(copier.LostRanges, options.selection),
+		damage.GetHasSilentHolder())
 	download := func(output io.Writer) error { return copier.GetStream(reader, options.selection, output) }
 	switch _, isDescriptor := findDescriptor(local); {
 	case local == streamArgument:
 		defer stopProgress()
-		return writeOutput(ctx, download, func(content io.Reader) error { return copyStream(a.stdout, content) })
+		err = writeOutput(ctx, download, func(content io.Reader) error { return copyStream(a.stdout, content) })
+		return cmp.Or(err, zeroedError)
 	case isDescriptor || isSpecialFile(local):
 		err = writeOutput(ctx, download, func(content io.Reader) error { return writeSpecialFile(local, content) })
 	default:
@@ -89,7 +105,7 @@ func (a *application) getFile(ctx context.Context, tree source, path, local stri
 	if err != nil {
 		return err
 	}
-	return a.printFile(reader.Info())
+	return cmp.Or(a.printFile(reader.Info()), zeroedError)
 }
 
 func writeSpecialFile(local string, content io.Reader) (err error) {

@@ -28,13 +28,15 @@ type leaseReport struct {
 	Host             string `json:"host"`
 	UncommittedBytes int64  `json:"uncommitted_bytes"`
 	PinnedVersions   uint64 `json:"pinned_versions"`
+	// Pins are the oldest of those versions, or all of them if only this lease is listed.
+	Pins []pinReport `json:"pins"`
 }
 
 func newLeaseCommand(app *application) *cobra.Command {
 	list := &cobra.Command{
-		Use:   "ls",
-		Short: "List the clients' leases, with their uncommitted bytes and pinned versions",
-		Args:  cobra.NoArgs,
+		Use:   "ls [ID]",
+		Short: "List the clients' leases with their uncommitted bytes and oldest pins, or every pin of one",
+		Args:  cobra.MaximumNArgs(1),
 		RunE:  app.withCluster(app.listLeases),
 	}
 	end := &cobra.Command{
@@ -46,10 +48,18 @@ func newLeaseCommand(app *application) *cobra.Command {
 	return newGroupCommand("lease", "List and end the leases of clients", list, end)
 }
 
-func (a *application) endLease(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-	id, err := strconv.ParseUint(arguments[0], 10, 64)
+func parseLeaseID(text string) (uint64, error) {
+	id, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return newUsageError("ID=%q is not a number from `cowstore lease ls`", arguments[0])
+		return 0, newUsageError("ID=%q is not a number from `cowstore lease ls`", text)
+	}
+	return id, nil
+}
+
+func (a *application) endLease(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+	id, err := parseLeaseID(arguments[0])
+	if err != nil {
+		return err
 	}
 	request := &protocol.ReleaseLeaseRequest{Lease: id}
 	if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.EndLease, request); err != nil {
@@ -58,27 +68,44 @@ func (a *application) endLease(ctx context.Context, cluster *connection.Connecti
 	return a.printMessage(map[string]uint64{"id": id}, "Ended lease %d.", id)
 }
 
-func (a *application) listLeases(ctx context.Context, cluster *connection.Connection, _ []string) error {
+func (a *application) listLeases(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 	leases, err := fetchLeases(ctx, cluster.Catalog)
+	maxPinCount := uint32(maxListedPinCount)
+	if err == nil && len(arguments) > 0 {
+		leases, err = selectLease(leases, arguments[0])
+		maxPinCount = 0
+	}
 	if err != nil {
 		return err
+	}
+	pins, err := fetchPins(ctx, cluster.Catalog, leases, maxPinCount)
+	if err != nil {
+		fmt.Fprintf(a.stderr, "warning: the pins are not listed: %s\n", escapeText(err.Error()))
 	}
 	storedBytes, err := a.sumUncommittedBytes(ctx, cluster)
 	if err != nil {
 		return err
 	}
 	reports := []leaseReport{}
-	rows := [][]string{{"ID", "USER", "HOST", "UNCOMMITTED", "PINNED"}}
+	rows := [][]string{{"ID", "USER", "HOST", "UNCOMMITTED", "PINNED", "OLDEST PIN"}}
 	for _, lease := range leases {
 		report := leaseReport{
 			ID: lease.Lease, User: lease.User, Host: lease.Client.GetHost(),
 			UncommittedBytes: storedBytes[lease.Lease] / block.ReplicaCount, PinnedVersions: lease.PinnedVersionCount,
+			Pins: append([]pinReport{}, pins[lease.Lease]...),
 		}
 		reports = append(reports, report)
 		rows = append(rows, []string{
 			fmt.Sprint(report.ID), report.User, report.Host, units.FormatSize(report.UncommittedBytes),
-			fmt.Sprint(report.PinnedVersions),
+			fmt.Sprint(report.PinnedVersions), "",
 		})
+		for index, pin := range report.Pins {
+			if index == 0 {
+				rows[len(rows)-1][5] = pin.String()
+			} else if maxPinCount == 0 {
+				rows = append(rows, []string{"", "", "", "", "", pin.String()})
+			}
+		}
 	}
 	return a.printTable(reports, rows)
 }

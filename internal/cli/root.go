@@ -97,6 +97,8 @@ func newRootCommand(app *application) *cobra.Command {
 		newBlockServerCommand(app),
 		newProxyCommand(app),
 		newStatusCommand(app),
+		newSpaceCommand(app),
+		newTopCommand(app),
 		newVerifyCommand(app),
 		newGCCommand(app),
 		newConfigCommand(app),

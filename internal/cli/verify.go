@@ -16,16 +16,34 @@ import (
 
 func newVerifyCommand(app *application) *cobra.Command {
 	options := inspect.VerifyOptions{Scheduler: sched.System, Path: "/"}
+	var listsLost, isStart, isStatus, isCancel bool
 	command := &cobra.Command{
 		Use:   "verify [PATH]",
 		Short: "Check that every current and retained version can be read",
 		Long: "Check that each block of every current and retained version at or below PATH (default /) has " +
 			"an intact copy.\n" +
-			"With --data, all three copies must be intact. The exit code is 1 if a version fails the check.",
+			"With --data, all three copies must be intact. The exit code is 1 if a version fails the check.\n" +
+			"--start has the block servers check the whole cluster in the background, across restarts: first by tree\n" +
+			"nodes and indexes, which is all that `gc resume` needs after a restore, and then by the data.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			if len(arguments) > 0 {
 				options.Path = arguments[0]
+			}
+			switch {
+			case listsLost:
+				return app.listLostVersions(ctx, cluster, options.Path)
+			case isStatus:
+				return app.printVerification(catalogclient.Call(ctx, cluster.Catalog, protocol.GetVerification, &protocol.Empty{}))
+			case isStart, isCancel:
+				request := &protocol.ConfigureVerificationRequest{IsCanceled: isCancel}
+				if options.CheckData {
+					request.FinalDepth = protocol.CheckDepth_CHECK_DEPTH_ALL_COPIES
+				}
+				if options.Path != "/" {
+					fmt.Fprintln(app.stderr, "warning: a verification in the background covers every path")
+				}
+				return app.printVerification(catalogclient.Call(ctx, cluster.Catalog, protocol.ConfigureVerification, request))
 			}
 			options.Catalog = cluster.Catalog
 			options.Caller = cluster.Caller
@@ -41,6 +59,12 @@ func newVerifyCommand(app *application) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&options.CheckData, "data", false, "check the content of every replica")
+	command.Flags().BoolVar(&listsLost, "lost", false, "name the lost ranges of each version, without reading data")
+	command.Flags().BoolVar(&isStart, "start", false, "begin a verification in the background, unless one is running")
+	command.Flags().BoolVar(&isStatus, "status", false, "show the progress and the result of the latest --start")
+	command.Flags().BoolVar(&isCancel, "cancel", false, "end the verification in the background")
+	command.MarkFlagsMutuallyExclusive("lost", "start", "status", "cancel")
+	command.MarkFlagsMutuallyExclusive("lost", "data")
 	return command
 }
 

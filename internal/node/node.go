@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
+	"github.com/timbrel-animation/cowstore/internal/node/clientload"
 )
 
 const (
@@ -72,6 +73,7 @@ func registerCheckHandler(
 	leaderClock *nodecheck.LeaderClock,
 ) {
 	mux.Wrap(WrapHandler)
+	clientload.Install(mux, sched.System)
 	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients, leaderClock, []byte(node.TokenKey))
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
+	"github.com/timbrel-animation/cowstore/internal/node/clientload"
 	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 	"github.com/timbrel-animation/cowstore/internal/proxy"
 )
@@ -52,6 +53,7 @@ func RunProxy(ctx context.Context, node config.Proxy) error {
 		return &protocol.RevocationList{CredentialIds: filter.list.Load().GetCredentialIds()}, nil
 	})
 	mux.Wrap(WrapHandler)
+	clientload.Install(&mux, sched.System)
 	filter = installRemoteRevocationFilter(&mux, catalog)
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: getLevel, QueuedRequestCount: proxy.MaxQueuedRequestCount},

@@ -27,7 +27,7 @@ var methodsByCallers = map[string]string{
 		CreateSnapshot RemoveSnapshot ScheduleSnapshots ListSnapshots ListSnapshotSchedules OpenView DiffTrees
 		ReadDirectories LoadDirectories RenewMountCache`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
-		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
+		SurveyVersions DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog proxy":                               `GetRoutes`,
 	"user admin catalog block-server proxy":                  `GetRouteTable RenewCertificate`,
 	"user admin catalog block-server removed unlisted proxy": `Ping Watch`,
@@ -35,18 +35,21 @@ var methodsByCallers = map[string]string{
 	"user admin catalog unlisted":                            `GetWritablePartitions`,
 	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
+		ListPins GetSpaceShares ConfigureVerification GetVerification GetClientLoad
 		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
+	"admin catalog":          `ListVersionRoots GetVersionDescriptions`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
-	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy WriteBackup GetLocalBackup
+	"catalog": `SampleBlocks AttributeBlocks
+		CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy WriteBackup GetLocalBackup
 		ForwardAuditRecord FlushAuditQueue ReadAuditArchive
 		OpenStore CloseStore GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
-		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
+		InspectBlocks PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":                `ListClosedTransactions AuthorizeUpload SendKeepalive`,
 	"block-server removed unlisted":       `SendServerHeartbeat`,
 	"block-server removed unlisted proxy": `ListRevocations`,

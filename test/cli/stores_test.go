@@ -78,10 +78,11 @@ func startStudio(t *testing.T, cluster *clustertest.Cluster) (finish func()) {
 	return startSizedStudio(t, cluster, "40", "2MiB")
 }
 
-func startSizedStudio(t *testing.T, cluster *clustertest.Cluster, rate, fileSize string) (finish func()) {
+func startSizedStudio(t *testing.T, cluster *clustertest.Cluster, rate, fileSize string, flags ...string) func() {
 	rateFile := writeLocalFile(t, []byte(rate))
 	command := cluster.NewCommand(t, "--json", "bench", "studio", "--rate", rate, "--rate-file", rateFile,
 		"--duration", "1h", "--clients", "4", "--files", "8", "--file-size", fileSize)
+	command.Args = append(command.Args, flags...)
 	stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
 	require.NoError(t, err)
 	defer stderr.Close()

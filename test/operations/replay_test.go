@@ -219,7 +219,7 @@ func (f *fixture) runEveryCommand() {
 	f.RunJSON(f.t, &stores, "store", "ls", server.Name)
 	runCommands("store drain "+stores[0].ID+" --no-wait", "store drain "+stores[0].ID+" --cancel")
 	runCommands("server maintenance "+server.Name+" --for 1h --wait", "server maintenance "+server.Name+" --end")
-	runCommands("repair pause", "repair limit 1GB", "repair resume")
+	runCommands("repair pause", "repair limit 1GB", "repair resume", "verify --start")
 	runCommands("server drain "+server.Name, "rm /deleted")
 	waitUntil(f.t, "blocks are freed", func() bool { return f.getGCStatus().FreedBytes >= 12*clustertest.BlockSize })
 	show, err := client.Stat(f.t.Context(), "/show")

@@ -4,18 +4,23 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 )
 
 const (
-	nearlyFullPercent = 85
-	spaceRemedy       = "add block servers, or delete files and run `cowstore gc run`"
-	refusalRemedy     = "correct its configuration, then restart it"
+	// Once the growth has been observed for minTrendPeriod, the space alert is raised minDaysUntilFull days ahead or at
+	// almostFullPercent. Until then it is raised at nearlyFullPercent.
+	minTrendPeriod, minDaysUntilFull     = 24 * time.Hour, 30
+	nearlyFullPercent, almostFullPercent = 85, 100 - policy.UploadReservePercent
+	spaceRemedy                          = "add block servers, or delete files and run `cowstore gc run`"
+	refusalRemedy                        = "correct its configuration, then restart it"
 )
 
 type alertList []*protocol.Alert
@@ -178,13 +183,18 @@ func (s *summary) addCapacityAlerts(alerts *alertList) {
 	}
 	// A file system may be smaller than the capacity, or hold other files. freeBytes omits a reserve of up to 1/16.
 	capacityBytes = min(capacityBytes, (usedBytes+s.freeBytes)/15*16)
+	days, isFilling := s.trend.ComputeDaysUntilFull()
+	hasTrend := time.Duration(s.trend.Period) >= minTrendPeriod
 	switch usedPercent := 100 * float64(usedBytes) / float64(max(capacityBytes, 1)); {
 	case errors.Is(s.writeError, errcode.NoSpace):
 		alerts.add("cluster_full", "uploads are refused: "+s.writeError.Error(), spaceRemedy)
 	case s.writeError != nil:
 		alerts.add("no_writable_partition", "uploads are refused: "+s.writeError.Error(),
 			"`cowstore server ls` shows the servers that are down")
-	case usedPercent >= nearlyFullPercent:
+	case hasTrend && isFilling && days < minDaysUntilFull:
+		alerts.add("cluster_nearly_full", fmt.Sprintf("the stores are %.0f%% full, and fill in %.1f days", usedPercent, days),
+			spaceRemedy+"; `cowstore df` shows what takes the space")
+	case usedPercent >= almostFullPercent, !hasTrend && usedPercent >= nearlyFullPercent:
 		alerts.add("cluster_nearly_full", fmt.Sprintf("the stores are %.0f%% full", usedPercent), spaceRemedy)
 	}
 	if len(machines) <= block.ReplicaCount {

@@ -18,6 +18,7 @@ type clusterMap struct {
 	// eraBase is the value of eraBaseCounter.
 	eraBase       uint64
 	repairControl repairControl
+	spaceHistory  []*placementpb.SpaceSample
 	// servers is sorted by name.
 	servers       []*serverEntry
 	serversByName map[string]*serverEntry
@@ -116,6 +117,7 @@ func (m *clusterMap) refresh(reader state.Reader) {
 	for _, id := range changedPartitions {
 		m.setPartition(getPartition(reader, id))
 	}
+	m.spaceHistory = spaceHistoryTable.Get(reader, spaceHistoryKey).GetSamples()
 	m.version, m.eraBase, m.repairControl = version, eraBaseCounter.Get(reader), getRepairControl(reader)
 }
 

@@ -100,7 +100,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
 		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores)
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
-		serverUpdates = append(serverUpdates, s.planStoreRecords(reader)...)
+		serverUpdates = slices.Concat(serverUpdates, s.planStoreRecords(reader), s.planSpaceSample(reader, cluster))
 		s.fills.annotateCluster(cluster, now, s.settings.CycleInterval)
 		isAwaitingServers := cluster.IsGrowing || s.detector.isAwaitingServers(now)
 		maintenanceNames := s.maintenanceNames

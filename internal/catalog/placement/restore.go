@@ -13,6 +13,9 @@ import (
 // is above it, and every earlier one below.
 var eraBaseCounter = state.NewCounter(104)
 
+// GetEra returns a number that each restore of the catalog raises.
+func GetEra(reader state.Reader) uint64 { return eraBaseCounter.Get(reader) / block.CounterStride }
+
 // ListServersWithStores returns the registrations of the block servers that have stores, by name.
 func ListServersWithStores(reader state.Reader) []*protocol.ServerRegistration {
 	var registrations []*protocol.ServerRegistration

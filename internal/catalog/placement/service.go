@@ -28,6 +28,7 @@ func RegisterCommands(machine *state.Machine) {
 	setStoreStateCommand.Register(machine, applySetStoreState)
 	createPartitionsCommand.Register(machine, applyCreatePartitions)
 	updatePartitionsCommand.Register(machine, applyUpdatePartitions)
+	recordSpaceCommand.Register(machine, applyRecordSpace)
 	configureRepairCommand.Register(machine, applyConfigureRepair)
 }
 

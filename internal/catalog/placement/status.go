@@ -36,6 +36,7 @@ type summary struct {
 	damagedPartitions []uint32
 	// freeBytes is what uploads may still use on the active servers.
 	freeBytes int64
+	trend     *protocol.SpaceTrend
 	copyBacklog
 
 	underReplicatedBlockCount, unavailableBlockCount int64
@@ -82,6 +83,8 @@ func (s *Service) computeSummary() *summary {
 			}
 		}
 	}
+	result.trend = fitSpaceTrend(s.clusterMap.spaceHistory, s.sampleSpace(cluster))
+	result.trend.FreeBytes = result.freeBytes
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
 		result.addPartition(partition, &cluster.Partitions[index], owners, s.clusterMap.eraBase)
@@ -247,7 +250,8 @@ func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*pr
 	}
 	response := &protocol.ListServersResponse{}
 	return response, s.readMap(ctx, func(state.Reader) error {
-		response.Servers = s.getSummary().servers
+		result := s.getSummary()
+		response.Servers, response.Trend = result.servers, result.trend
 		return nil
 	})
 }

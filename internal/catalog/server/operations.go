@@ -7,17 +7,22 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodes"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/proxies"
+	"github.com/timbrel-animation/cowstore/internal/catalog/space"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/verification"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // operations holds the services that only an operator needs.
 type operations struct {
-	Nodes *nodes.Service
+	Nodes        *nodes.Service
+	Verification *verification.Service
+	Space        *space.Service
 }
 
 func registerOperationCommands(machine *state.Machine) {
 	nodes.RegisterCommands(machine)
+	verification.RegisterCommands(machine)
 }
 
 // addOperations requires the other services.
@@ -26,10 +31,23 @@ func (s *Server) addOperations() {
 		Scheduler: s.scheduler, Database: s.Database, Caller: s.options.Caller, Name: s.name,
 		ListNodes: s.listKnownNodes, ListOtherVoters: s.options.ListOtherVoters, Placement: s.Placement,
 	})
+	s.Verification = verification.NewService(verification.Options{
+		Scheduler: s.scheduler, Database: s.Database, Caller: s.options.Caller, ListNodes: s.listNodes,
+		WaitForServers: s.Placement.WaitForServers, GetEra: placement.GetEra, RecordIndexPass: s.Collector.RecordVerification,
+	})
+	s.Space = space.NewService(space.Options{
+		Scheduler: s.scheduler, Database: s.Database, Catalog: s.options.Catalog, Caller: s.options.Caller,
+		ListNodes: s.listNodes,
+	})
+	s.tasks = append(s.tasks,
+		newLeaderTask("verification", s.Verification.RunLeader), newLeaderTask("space", s.Space.RunLeader))
 }
 
 func (s *Server) registerOperationHandlers(mux *rpc.Mux) {
 	s.Nodes.RegisterHandlers(mux)
+	s.Verification.RegisterHandlers(mux)
+	s.Space.RegisterHandlers(mux)
+	s.Catalog.RegisterSurveyHandlers(mux)
 }
 
 // listKnownNodes is nodes.Options.ListNodes. Unlike the status, it needs no heartbeat.

@@ -82,7 +82,7 @@ func (c *Copier) downloadContent(reader *cowstore.Reader, selection cowstore.Ran
 func (c *Copier) prepareContent(
 	reader *cowstore.Reader, selection cowstore.Range, file partialFile,
 ) ([]cowstore.Range, error) {
-	isWholeFile := selection.Length == reader.Size()
+	isWholeFile := selection.Length == reader.Size() && len(c.LostRanges) == 0
 	if file.isResumed && !isWholeFile {
 		if err := file.Truncate(0); err != nil {
 			return nil, err
@@ -93,6 +93,10 @@ func (c *Copier) prepareContent(
 	}
 	if isWholeFile {
 		return c.reuseLocalBlocks(reader, file)
+	}
+	if len(c.LostRanges) > 0 {
+		// A lost tree node hides the holes below it.
+		return []cowstore.Range{selection}, nil
 	}
 	return c.listSelectedExtents(reader, selection)
 }
@@ -111,11 +115,6 @@ func (c *Copier) listSelectedExtents(reader *cowstore.Reader, selection cowstore
 	}
 	c.progress.Advance(holeBytes)
 	return selected, err
-}
-
-func (c *Copier) downloadRange(reader *cowstore.Reader, source cowstore.Range, destination io.Writer) error {
-	_, err := reader.WriteRangeTo(io.MultiWriter(destination, progressWriter{c.progress}), source.Offset, source.Length)
-	return err
 }
 
 func clipRange(selection cowstore.Range, size int64) cowstore.Range {

@@ -33,10 +33,12 @@ type Progress interface {
 type Copier struct {
 	TreeOptions
 	// Source is what GetTree reads. It is the client unless the caller replaces it by one of its views.
-	Source   cowstore.Tree
-	client   *cowstore.Client
-	progress Progress
-	memory   *semaphore.Weighted
+	Source cowstore.Tree
+	// LostRanges are ascending and disjoint. GetFile and GetStream write zeros in their place.
+	LostRanges []cowstore.Range
+	client     *cowstore.Client
+	progress   Progress
+	memory     *semaphore.Weighted
 }
 
 // NewCopier returns a Copier that reports to progress.

@@ -1509,17 +1509,82 @@ func (x *ServerInfo) GetInMaintenance() bool {
 	return false
 }
 
+// SpaceTrend is the growth of the stored blocks, with three copies.
+type SpaceTrend struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BytesPerDay float64                `protobuf:"fixed64,1,opt,name=bytes_per_day,json=bytesPerDay,proto3" json:"bytes_per_day,omitempty"`
+	// The nanoseconds over which it was observed.
+	Period int64 `protobuf:"varint,2,opt,name=period,proto3" json:"period,omitempty"`
+	// What uploads may still use.
+	FreeBytes     int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpaceTrend) Reset() {
+	*x = SpaceTrend{}
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpaceTrend) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpaceTrend) ProtoMessage() {}
+
+func (x *SpaceTrend) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpaceTrend.ProtoReflect.Descriptor instead.
+func (*SpaceTrend) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SpaceTrend) GetBytesPerDay() float64 {
+	if x != nil {
+		return x.BytesPerDay
+	}
+	return 0
+}
+
+func (x *SpaceTrend) GetPeriod() int64 {
+	if x != nil {
+		return x.Period
+	}
+	return 0
+}
+
+func (x *SpaceTrend) GetFreeBytes() int64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
+}
+
 type ListServersResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted by name.
-	Servers       []*ServerInfo `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	Servers []*ServerInfo `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
+	// Absent from v0.3.0.
+	Trend         *SpaceTrend `protobuf:"bytes,2,opt,name=trend,proto3" json:"trend,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListServersResponse) Reset() {
 	*x = ListServersResponse{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1531,7 +1596,7 @@ func (x *ListServersResponse) String() string {
 func (*ListServersResponse) ProtoMessage() {}
 
 func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1544,12 +1609,19 @@ func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersResponse.ProtoReflect.Descriptor instead.
 func (*ListServersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListServersResponse) GetServers() []*ServerInfo {
 	if x != nil {
 		return x.Servers
+	}
+	return nil
+}
+
+func (x *ListServersResponse) GetTrend() *SpaceTrend {
+	if x != nil {
+		return x.Trend
 	}
 	return nil
 }
@@ -1564,7 +1636,7 @@ type ServerRegistration_Store struct {
 
 func (x *ServerRegistration_Store) Reset() {
 	*x = ServerRegistration_Store{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1648,7 @@ func (x *ServerRegistration_Store) String() string {
 func (*ServerRegistration_Store) ProtoMessage() {}
 
 func (x *ServerRegistration_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1690,7 @@ type PartitionAssignment_Peer struct {
 
 func (x *PartitionAssignment_Peer) Reset() {
 	*x = PartitionAssignment_Peer{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1702,7 @@ func (x *PartitionAssignment_Peer) String() string {
 func (*PartitionAssignment_Peer) ProtoMessage() {}
 
 func (x *PartitionAssignment_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,9 +1906,16 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x15unreadable_move_count\x18\x19 \x01(\x03R\x13unreadableMoveCount\x122\n" +
 	"\x15drain_shortfall_bytes\x18\x1a \x01(\x03R\x13drainShortfallBytes\x12&\n" +
 	"\x0flast_copy_count\x18\x1b \x01(\x03R\rlastCopyCount\x12%\n" +
-	"\x0ein_maintenance\x18\x1c \x01(\bR\rinMaintenance\"E\n" +
+	"\x0ein_maintenance\x18\x1c \x01(\bR\rinMaintenance\"g\n" +
+	"\n" +
+	"SpaceTrend\x12\"\n" +
+	"\rbytes_per_day\x18\x01 \x01(\x01R\vbytesPerDay\x12\x16\n" +
+	"\x06period\x18\x02 \x01(\x03R\x06period\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\"q\n" +
 	"\x13ListServersResponse\x12.\n" +
-	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
+	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers\x12*\n" +
+	"\x05trend\x18\x02 \x01(\v2\x14.cowstore.SpaceTrendR\x05trend*[\n" +
 	"\vServerState\x12\x17\n" +
 	"\x13SERVER_STATE_ACTIVE\x10\x00\x12\x19\n" +
 	"\x15SERVER_STATE_DRAINING\x10\x01\x12\x18\n" +
@@ -1855,7 +1934,7 @@ func file_internal_model_protocol_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_model_protocol_placement_proto_goTypes = []any{
 	(ServerState)(0),                    // 0: cowstore.ServerState
 	(PartitionAssignment_Role)(0),       // 1: cowstore.PartitionAssignment.Role
@@ -1873,35 +1952,37 @@ var file_internal_model_protocol_placement_proto_goTypes = []any{
 	(*ListRoutesResponse)(nil),          // 13: cowstore.ListRoutesResponse
 	(*SetServerStateRequest)(nil),       // 14: cowstore.SetServerStateRequest
 	(*ServerInfo)(nil),                  // 15: cowstore.ServerInfo
-	(*ListServersResponse)(nil),         // 16: cowstore.ListServersResponse
-	(*ServerRegistration_Store)(nil),    // 17: cowstore.ServerRegistration.Store
-	(*PartitionAssignment_Peer)(nil),    // 18: cowstore.PartitionAssignment.Peer
-	nil,                                 // 19: cowstore.ServerHeartbeatResponse.RefusedStoresEntry
-	(*Settings)(nil),                    // 20: cowstore.Settings
-	(*Route)(nil),                       // 21: cowstore.Route
+	(*SpaceTrend)(nil),                  // 16: cowstore.SpaceTrend
+	(*ListServersResponse)(nil),         // 17: cowstore.ListServersResponse
+	(*ServerRegistration_Store)(nil),    // 18: cowstore.ServerRegistration.Store
+	(*PartitionAssignment_Peer)(nil),    // 19: cowstore.PartitionAssignment.Peer
+	nil,                                 // 20: cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	(*Settings)(nil),                    // 21: cowstore.Settings
+	(*Route)(nil),                       // 22: cowstore.Route
 }
 var file_internal_model_protocol_placement_proto_depIdxs = []int32{
-	17, // 0: cowstore.ServerRegistration.stores:type_name -> cowstore.ServerRegistration.Store
+	18, // 0: cowstore.ServerRegistration.stores:type_name -> cowstore.ServerRegistration.Store
 	4,  // 1: cowstore.SyncResult.confirmations:type_name -> cowstore.ReleaseConfirmation
 	5,  // 2: cowstore.PartitionReport.sync:type_name -> cowstore.SyncResult
 	2,  // 3: cowstore.ServerHeartbeatRequest.registration:type_name -> cowstore.ServerRegistration
 	3,  // 4: cowstore.ServerHeartbeatRequest.usage:type_name -> cowstore.StoreUsage
 	6,  // 5: cowstore.ServerHeartbeatRequest.reports:type_name -> cowstore.PartitionReport
 	1,  // 6: cowstore.PartitionAssignment.role:type_name -> cowstore.PartitionAssignment.Role
-	18, // 7: cowstore.PartitionAssignment.peers:type_name -> cowstore.PartitionAssignment.Peer
+	19, // 7: cowstore.PartitionAssignment.peers:type_name -> cowstore.PartitionAssignment.Peer
 	8,  // 8: cowstore.ServerHeartbeatResponse.assignments:type_name -> cowstore.PartitionAssignment
-	20, // 9: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
-	19, // 10: cowstore.ServerHeartbeatResponse.refused_stores:type_name -> cowstore.ServerHeartbeatResponse.RefusedStoresEntry
-	21, // 11: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
+	21, // 9: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
+	20, // 10: cowstore.ServerHeartbeatResponse.refused_stores:type_name -> cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	22, // 11: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
 	0,  // 12: cowstore.SetServerStateRequest.state:type_name -> cowstore.ServerState
 	2,  // 13: cowstore.ServerInfo.registration:type_name -> cowstore.ServerRegistration
 	0,  // 14: cowstore.ServerInfo.state:type_name -> cowstore.ServerState
 	15, // 15: cowstore.ListServersResponse.servers:type_name -> cowstore.ServerInfo
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 16: cowstore.ListServersResponse.trend:type_name -> cowstore.SpaceTrend
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_placement_proto_init() }
@@ -1916,7 +1997,7 @@ func file_internal_model_protocol_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_placement_proto_rawDesc), len(file_internal_model_protocol_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

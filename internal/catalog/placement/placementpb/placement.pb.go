@@ -932,6 +932,106 @@ func (x *UpdatePartitions) GetUpdates() []*PartitionUpdate {
 	return nil
 }
 
+// SpaceSample is also the command that adds it to the history.
+type SpaceSample struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Unix time in nanoseconds.
+	Time int64 `protobuf:"fixed64,1,opt,name=time,proto3" json:"time,omitempty"`
+	// Three times the size of all partitions.
+	StoredBytes   int64 `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpaceSample) Reset() {
+	*x = SpaceSample{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpaceSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpaceSample) ProtoMessage() {}
+
+func (x *SpaceSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpaceSample.ProtoReflect.Descriptor instead.
+func (*SpaceSample) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *SpaceSample) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *SpaceSample) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+type SpaceHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Samples       []*SpaceSample `protobuf:"bytes,1,rep,name=samples,proto3" json:"samples,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SpaceHistory) Reset() {
+	*x = SpaceHistory{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SpaceHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SpaceHistory) ProtoMessage() {}
+
+func (x *SpaceHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SpaceHistory.ProtoReflect.Descriptor instead.
+func (*SpaceHistory) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SpaceHistory) GetSamples() []*SpaceSample {
+	if x != nil {
+		return x.Samples
+	}
+	return nil
+}
+
 type RecordStores_Server struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -942,7 +1042,7 @@ type RecordStores_Server struct {
 
 func (x *RecordStores_Server) Reset() {
 	*x = RecordStores_Server{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1054,7 @@ func (x *RecordStores_Server) String() string {
 func (*RecordStores_Server) ProtoMessage() {}
 
 func (x *RecordStores_Server) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[13]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1094,7 @@ type CreatePartitions_Members struct {
 
 func (x *CreatePartitions_Members) Reset() {
 	*x = CreatePartitions_Members{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1106,7 @@ func (x *CreatePartitions_Members) String() string {
 func (*CreatePartitions_Members) ProtoMessage() {}
 
 func (x *CreatePartitions_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[14]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1151,7 @@ type PartitionUpdate_Replace struct {
 
 func (x *PartitionUpdate_Replace) Reset() {
 	*x = PartitionUpdate_Replace{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1163,7 @@ func (x *PartitionUpdate_Replace) String() string {
 func (*PartitionUpdate_Replace) ProtoMessage() {}
 
 func (x *PartitionUpdate_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[15]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1217,7 @@ type PartitionUpdate_Release struct {
 
 func (x *PartitionUpdate_Release) Reset() {
 	*x = PartitionUpdate_Release{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1129,7 +1229,7 @@ func (x *PartitionUpdate_Release) String() string {
 func (*PartitionUpdate_Release) ProtoMessage() {}
 
 func (x *PartitionUpdate_Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1345,12 @@ const file_internal_catalog_placement_placementpb_placement_proto_rawDesc = "" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootIdB\x06\n" +
 	"\x04kind\"Q\n" +
 	"\x10UpdatePartitions\x12=\n" +
-	"\aupdates\x18\x01 \x03(\v2#.cowstore.placement.PartitionUpdateR\aupdatesBNZLgithub.com/timbrel-animation/cowstore/internal/catalog/placement/placementpbb\x06proto3"
+	"\aupdates\x18\x01 \x03(\v2#.cowstore.placement.PartitionUpdateR\aupdates\"D\n" +
+	"\vSpaceSample\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x10R\x04time\x12!\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\"I\n" +
+	"\fSpaceHistory\x129\n" +
+	"\asamples\x18\x01 \x03(\v2\x1f.cowstore.placement.SpaceSampleR\asamplesBNZLgithub.com/timbrel-animation/cowstore/internal/catalog/placement/placementpbb\x06proto3"
 
 var (
 	file_internal_catalog_placement_placementpb_placement_proto_rawDescOnce sync.Once
@@ -1259,7 +1364,7 @@ func file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP() [
 	return file_internal_catalog_placement_placementpb_placement_proto_rawDescData
 }
 
-var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_catalog_placement_placementpb_placement_proto_goTypes = []any{
 	(*Server)(nil),                      // 0: cowstore.placement.Server
 	(*StoreRecord)(nil),                 // 1: cowstore.placement.StoreRecord
@@ -1274,34 +1379,37 @@ var file_internal_catalog_placement_placementpb_placement_proto_goTypes = []any{
 	(*CreatePartitions)(nil),            // 10: cowstore.placement.CreatePartitions
 	(*PartitionUpdate)(nil),             // 11: cowstore.placement.PartitionUpdate
 	(*UpdatePartitions)(nil),            // 12: cowstore.placement.UpdatePartitions
-	(*RecordStores_Server)(nil),         // 13: cowstore.placement.RecordStores.Server
-	(*CreatePartitions_Members)(nil),    // 14: cowstore.placement.CreatePartitions.Members
-	(*PartitionUpdate_Replace)(nil),     // 15: cowstore.placement.PartitionUpdate.Replace
-	(*PartitionUpdate_Release)(nil),     // 16: cowstore.placement.PartitionUpdate.Release
-	(*protocol.ServerRegistration)(nil), // 17: cowstore.ServerRegistration
-	(protocol.ServerState)(0),           // 18: cowstore.ServerState
-	(*protocol.InitialSweepState)(nil),  // 19: cowstore.InitialSweepState
+	(*SpaceSample)(nil),                 // 13: cowstore.placement.SpaceSample
+	(*SpaceHistory)(nil),                // 14: cowstore.placement.SpaceHistory
+	(*RecordStores_Server)(nil),         // 15: cowstore.placement.RecordStores.Server
+	(*CreatePartitions_Members)(nil),    // 16: cowstore.placement.CreatePartitions.Members
+	(*PartitionUpdate_Replace)(nil),     // 17: cowstore.placement.PartitionUpdate.Replace
+	(*PartitionUpdate_Release)(nil),     // 18: cowstore.placement.PartitionUpdate.Release
+	(*protocol.ServerRegistration)(nil), // 19: cowstore.ServerRegistration
+	(protocol.ServerState)(0),           // 20: cowstore.ServerState
+	(*protocol.InitialSweepState)(nil),  // 21: cowstore.InitialSweepState
 }
 var file_internal_catalog_placement_placementpb_placement_proto_depIdxs = []int32{
-	17, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
-	18, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
+	19, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
+	20, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
 	1,  // 2: cowstore.placement.Server.store_records:type_name -> cowstore.placement.StoreRecord
-	18, // 3: cowstore.placement.StoreRecord.state:type_name -> cowstore.ServerState
-	13, // 4: cowstore.placement.RecordStores.servers:type_name -> cowstore.placement.RecordStores.Server
+	20, // 3: cowstore.placement.StoreRecord.state:type_name -> cowstore.ServerState
+	15, // 4: cowstore.placement.RecordStores.servers:type_name -> cowstore.placement.RecordStores.Server
 	1,  // 5: cowstore.placement.SetStoreState.record:type_name -> cowstore.placement.StoreRecord
 	5,  // 6: cowstore.placement.Partition.former_members:type_name -> cowstore.placement.FormerMember
-	17, // 7: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
-	14, // 8: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
-	19, // 9: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
-	15, // 10: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
-	16, // 11: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
+	19, // 7: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
+	16, // 8: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
+	21, // 9: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
+	17, // 10: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
+	18, // 11: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
 	11, // 12: cowstore.placement.UpdatePartitions.updates:type_name -> cowstore.placement.PartitionUpdate
-	1,  // 13: cowstore.placement.RecordStores.Server.records:type_name -> cowstore.placement.StoreRecord
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	13, // 13: cowstore.placement.SpaceHistory.samples:type_name -> cowstore.placement.SpaceSample
+	1,  // 14: cowstore.placement.RecordStores.Server.records:type_name -> cowstore.placement.StoreRecord
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_placement_placementpb_placement_proto_init() }
@@ -1326,7 +1434,7 @@ func file_internal_catalog_placement_placementpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_placement_placementpb_placement_proto_rawDesc), len(file_internal_catalog_placement_placementpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
