@@ -49,8 +49,8 @@ A file of 1 GiB in 4 MiB blocks, three alternating runs on a shared 32-core VM a
 | filling it | 778, 799, 886 | 5.6, 3.9, 4.2 |
 | from it | 1,030, 1,210, 1,720 | 1.6, 1.5, 1.6 |
 
-It is off by default because the mount cannot know which local disk has room. A client with a cache loads tree nodes one by one instead of through a proxy's walk,
-so its first read of a file takes more round trips. A scan larger than the cache evicts everything.
+It is off by default because the mount cannot know which local disk has room. A client with a cache [walks a tree without its data](mount-cache.md#results),
+so its first read of a file takes one more round trip. A scan larger than the cache evicts everything.
 
 ## Small files, for comparison
 

@@ -61,6 +61,33 @@ Counting commits missed the parent in which `cp` had made one directory: it stay
 
 A tree of tiny directories gains least. `rm -r` revokes each directory that its own listing has marked, which costs two more log entries for about seven lookups that it saves.
 
+## Results
+
+`scripts/mount-reads/benchmark.py`, three runs that alternated with v0.3.0 on a 32-core VM that ran nothing else. Each had its default development cluster, which now has two proxies. CephFS's figures are from an earlier run of the same calls on such a VM.
+
+| measure | v0.3.0 | with the cache | ratio of the medians |
+| --- | --- | --- | --- |
+| shot, cold, s | 15.41, 14.64, 16.89 | 2.65, 2.84, 2.45 | 5.8 |
+| shot, warm, s | 16.68, 15.12, 16.26 | 2.51, 2.45, 2.25 | 6.6 |
+| its requests to the replicas, cold | 132,033 | 4,093, 4,096, 4,090 | 0.7 for each file |
+| `stat` at depth 8, ms; CephFS 1.07 | 4.17, 4.62, 4.53 | 0.42, 0.36, 0.36 | 12.5 |
+| `ls -l` of 10,000 files, s; CephFS 5.3 | 5.48, 6.14, 5.65 | 0.81, 0.71, 0.76 | 7.5 |
+| write of 1 GiB, s | 5.30, 1.61, 1.73 | 1.84, 1.66, 1.75 | 0.99 |
+| cold read of 1 GiB, s | 0.68, 0.52, 0.58 | 0.57, 0.60, 0.56 | 1.03 |
+| 50 assets over 30 ms with 8 threads, on a busy VM, s | 85.3, 83.3, 84.2 | 4.50, 5.48, 4.41 | 19 |
+
+**The aim of 10 times is missed on loopback.** It would be 1.5 s, of which USD itself takes 0.7 s. The shot still makes 132,000 lookups through the kernel, at 45 µs each for one thread, and 16,000 of them in a phase that has only one. That is 0.7 s, before
+1,000 sequential reads. In the mount's profile, reading requests and writing replies are 45% of the CPU time, opens 11%, and the cache 5%. Only names in the kernel's cache would change that.
+
+| change after the first profile | share of the mount's CPU time before it, in a loop of `stat` |
+| --- | --- |
+| the caller's working directory is read from `/proc` only above a directory that has been entered or opened. A mount with `--allow-other` cannot tell, and still pays | 16% |
+| no clone of a directory's attributes, and no `path.Join` | 5% for the clone |
+
+Two ideas were not built, because the slow link already exceeds the aim: starting a small file's download during its `open`, which would save one of two round trips, and fetching all of a small file at its first read, which would save 1,000 of the shot's 5,000 gets.
+
+With a disk cache, a client loaded a cold file's tree nodes one by one. It now uses the proxy's walk from the first node that the disk lacks, without the data: a patched version has new nodes above blocks that the disk may have. That is two round trips at any depth.
+
 ## Tests
 
 `test/mountcache` compares each answer with the catalog's states during its call. The scenarios passed at their first run, which showed nothing until the mutants ran. Of the model's 31 mutants, 5 concern kernel timeouts, which stay 0, and two
@@ -75,4 +102,12 @@ are one here. The other 25, and 15 for the rules that the model lacks, each fail
 Random schedules failed for 3 of 500 seeds when owned copies were added. The harness had sent a mount's commits as the administrator, so their results had entries that the mount's user could not see. As that user, 700 seeds pass.
 The simulation kills a process by a panic in its waits, which crashed code that had released a mutex around one; `sched.RunUnlocked` takes it again.
 
-Most tests of the mount finish within a second of creating their files, and so never use a copy. `run_eager.sh` builds with a quiet period of 0 and refusals of milliseconds.
+Most tests of the mount finish within a second of creating their files, and so never use a copy. `run_eager.sh` builds with a quiet period of 0 and refusals of milliseconds. With that build:
+
+| test | result |
+| --- | --- |
+| `test/mount`, with the exerciser and the differential test, before and after owned copies | passes |
+| 57 reproductions of v0.2.0's bugs in the mount and its applications, before owned copies | none shows |
+| OpenAFS's `fsx`, twice 10,000 operations, beside `ls -lR` on a second mount | passes, with 354 revocations |
+| 8 of `stress-ng`'s file system stressors, and six processes of random namespace calls on two mounts | pass, with 1,867 revocations. `fsstress` was not available |
+| `test/mounthistory`, all programs and faults, 100 s | 18,981 events, no violation |

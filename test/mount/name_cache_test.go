@@ -146,3 +146,39 @@ func TestQuotaOfAFileInACachedDirectory(t *testing.T) {
 	_, err := file.WriteAt([]byte("beyond the quota"), 2<<20)
 	require.ErrorIs(t, err, syscall.EDQUOT)
 }
+
+func TestLongListingOfANestedDirectoryIsCached(t *testing.T) {
+	const directory, fileCount = "shows/pilot/sequence/shot/render/v001", 100
+	m := startMount(t, startCluster(t))
+	m.update(func(transaction *cowstore.Transaction) (err error) {
+		for index := 0; index < fileCount && err == nil; index++ {
+			_, err = transaction.Create(t.Context(), fmt.Sprint(m.root, "/", directory, "/", index))
+		}
+		return err
+	})
+	m.waitUntilCached(func() {
+		require.Equal(t, strconv.Itoa(fileCount+1), m.runScript("ls -l "+directory+" | wc -l"))
+	})
+}
+
+// A pause of the machine can end a lease, and so cost some lookups.
+func TestMountKeepsTheDirectoryThatItChanges(t *testing.T) {
+	const fileCount = 20
+	m, roundCount := startMount(t, startCluster(t)), 0
+	waitUntil(t, func() bool {
+		roundCount++
+		readCount := m.sumCatalogMetric(namespaceReadPattern)
+		for index := range fileCount {
+			name := fmt.Sprint("file-", roundCount, "-", index)
+			m.writeFile(name, "content")
+			require.NoError(t, os.Chmod(m.getPath(name), 0o600))
+			require.NoError(t, os.Rename(m.getPath(name), m.getPath(name+".done")))
+			info, err := os.Stat(m.getPath(name + ".done"))
+			require.NoError(t, err)
+			require.Equal(t, "-rw------- 7", fmt.Sprint(info.Mode(), info.Size()))
+			require.NoError(t, os.Remove(m.getPath(name+".done")))
+		}
+		require.Empty(t, m.findNames("*"))
+		return m.sumCatalogMetric(namespaceReadPattern)-readCount < fileCount/2
+	})
+}
