@@ -92,6 +92,23 @@ func TestStallsOfFollowersStayOutOfTheTail(t *testing.T) {
 	})
 }
 
+// Both followers stall for 200 ms in every second.
+func TestReadsLeaveTheLeaderSoonAfterEachStall(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *cluster) {
+		const stallDuration, seconds = 200 * time.Millisecond, 10
+		origin := time.Now()
+		c.passReadBarrier = func(address string) error {
+			if address != "catalog-1" {
+				time.Sleep(stallDuration - time.Since(origin)%time.Second)
+			}
+			time.Sleep(barrierLatency)
+			return nil
+		}
+		c.runLookups(c.newClient("artist"), seconds*time.Second)
+		require.Less(t, c.takeCallCount(protocol.Lookup.Descriptor, "catalog-1"), seconds*lookupRate/2)
+	})
+}
+
 func TestUniformlySlowReplicasGetFewProbes(t *testing.T) {
 	runCluster(t, 1, func(t *testing.T, c *cluster) {
 		const seconds = 4

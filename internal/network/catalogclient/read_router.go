@@ -177,15 +177,14 @@ func (r *readRouter) routeReads() {
 			maxLatency -= leaderMargin * 2 / 3
 		case r.hasFailed:
 			maxLatency = readProbeTimeout
-		case now < r.returnTime:
-		case r.address == leader:
-			// A follower's read takes two round trips between replicas, and the leader's one.
+		case r.address == leader && now-r.moveTime >= probeLifetime:
+			// The leader's packets delay all reads, so it is left soon, and for a follower that is somewhat slower.
 			maxLatency = max(maxLatency, 2*r.latency+moveMargin)
-		case index == 0:
+		case index == 0 && now >= r.returnTime:
 			maxLatency = max(maxLatency, r.latency*5/4+moveMargin/4)
 		}
 		if r.hasFastProbe(address, now, maxLatency) {
-			r.moveReads(address, now, len(followers) > 0 && (r.address == followers[0] || address == leader))
+			r.moveReads(address, now, len(followers) > 0 && r.address == followers[0])
 			break
 		}
 	}
