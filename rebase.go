@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -165,10 +166,17 @@ func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []strin
 		t.turns.commitPermit = nil
 	}
 	request.BlockIndexes = f.writer.ListWrittenLeaves(ctx)
+	var preview *previewRebase
+	defer func() { preview.discard() }()
 	current, err := pollForTurn(func() (*session.Pin, error) {
 		return t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {
-			response, err := catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
-			t.client.blocks.ImportNodes(response.GetTreeNodes())
+			request.AcceptsPreview, request.FollowsPreview = preview == nil && !t.turns.hasSlowRebase, false
+			response, err := t.requestTurn(ctx, request)
+			if root := response.GetPreviewRoot(); root != nil {
+				preview = f.startPreviewRebase(ctx, root)
+				request.AcceptsPreview, request.FollowsPreview = false, true
+				return t.requestTurn(ctx, request)
+			}
 			return response, err
 		})
 	})
@@ -183,17 +191,11 @@ func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []strin
 	if current.File.Version == f.base.File.Version {
 		return true, nil
 	}
-	conflicts, err := f.writer.ConflictsWith(ctx, current.File.Root, f.options.allowsGrowth)
-	if conflicts || err != nil {
-		return false, err
-	}
-	rebase := f.writer.Rebase
-	if t.turns.hasSlowRebase {
-		rebase = f.writer.RebaseIncrementally
-	}
-	writer, err := rebase(ctx, current.File.Root)
-	if err != nil {
-		return false, err
+	writer := preview.takeWriter(current.File.Root)
+	if writer == nil {
+		if writer, err = f.rebaseWriter(ctx, current.File.Root); writer == nil {
+			return false, err
+		}
 	}
 
 	t.mutex.Lock()
@@ -202,4 +204,24 @@ func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []strin
 	f.writer, f.base = writer, t.client.session.PinVersion(current.File)
 	f.options.expectedVersion = Version(current.File.Version)
 	return true, nil
+}
+
+func (t *Transaction) requestTurn(
+	ctx context.Context, request *protocol.WaitForTurnRequest,
+) (*protocol.LookupResponse, error) {
+	response, err := catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+	t.client.blocks.ImportNodes(response.GetTreeNodes())
+	return response, err
+}
+
+// rebaseWriter returns the file's edit on root, or nil if it conflicts with that.
+func (f *File) rebaseWriter(ctx context.Context, root *protocol.Root) (*content.Writer, error) {
+	conflicts, err := f.writer.ConflictsWith(ctx, root, f.options.allowsGrowth)
+	switch {
+	case conflicts || err != nil:
+		return nil, err
+	case f.transaction.turns.hasSlowRebase:
+		return f.writer.RebaseIncrementally(ctx, root)
+	}
+	return f.writer.Rebase(ctx, root)
 }

@@ -135,7 +135,7 @@ func TestPausesLetABurstOfLargeCommitsEndInTime(t *testing.T) {
 func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newCommitPipeline()
-		_, err := p.turns.acquireWriterTurn(t.Context(), &protocol.WaitForTurnRequest{Path: "/hot"}, writer{"", 7})
+		_, _, err := p.turns.acquireWriterTurn(t.Context(), &protocol.WaitForTurnRequest{Path: "/hot"}, writer{"", 7})
 		require.NoError(t, err)
 		for range 2 * commitCapacity {
 			p.startCommit(t, encodeCommit(t, 0, "/other", 1))

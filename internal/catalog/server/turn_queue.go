@@ -76,7 +76,8 @@ type writer struct {
 
 type ticket struct {
 	// paths are expanded, sorted and distinct.
-	paths    []string
+	paths []string
+	// granted is also notified of a previewRoot.
 	granted  sched.Signal
 	released sched.Signal
 	// loggedAt is the logicalClock before the proposal of the holder's commit, once that has a result. A grant copies
@@ -91,6 +92,11 @@ type ticket struct {
 	requestCount  int
 	// rebasedPaths has the expanded paths that the holder has requested, in this turn and in its refused ones.
 	rebasedPaths map[string]bool
+	// previewPath is the expanded path for which the last request accepts a preview, or empty.
+	previewPath string
+	previewRoot *protocol.Root
+	// arrivedAt is the logicalClock at the last request that did not follow a preview.
+	arrivedAt uint64
 	// blockedPathCount is the number of queues in which another ticket is the first.
 	blockedPathCount int
 	// extendedAt is the time of the grant or of the last extension.
@@ -119,12 +125,14 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 			q.extendTurn(caller)
 			return &protocol.LookupResponse{}, nil
 		}
-		arrivedAt := q.logicalClock.Add(1)
-		turn, err := q.acquireWriterTurn(ctx, request, caller)
-		if err != nil {
+		turn, previewRoot, err := q.acquireWriterTurn(ctx, request, caller)
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if turn.predecessorLoggedAt.Load() > arrivedAt {
+		case previewRoot != nil:
+			nodes := q.nodes.collectNodes(previewRoot, request.BlockIndexes)
+			return &protocol.LookupResponse{PreviewRoot: previewRoot, TreeNodes: nodes}, nil
+		case q.followsLoggedCommit(turn):
 			ctx = state.SkipReadBarrier(ctx)
 		}
 		current, err := lookup(ctx, &protocol.LookupRequest{Path: request.Path})
@@ -139,12 +147,13 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 	})
 }
 
-// acquireWriterTurn returns the turn that caller holds if it covers request.Path, and otherwise replaces it.
+// acquireWriterTurn returns the turn that caller holds if it covers request.Path, and otherwise replaces it. With a
+// previewRoot, the ticket is parked and has no turn yet.
 func (q *TurnQueue) acquireWriterTurn(
 	ctx context.Context, request *protocol.WaitForTurnRequest, caller writer,
-) (*ticket, error) {
+) (_ *ticket, previewRoot *protocol.Root, _ error) {
 	if count := len(request.AdditionalPaths); count > limits.MaxOperationsPerCommit {
-		return nil, errcode.LimitExceeded.Errorf("additional_paths has %d paths, the limit is %d",
+		return nil, nil, errcode.LimitExceeded.Errorf("additional_paths has %d paths, the limit is %d",
 			count, limits.MaxOperationsPerCommit)
 	}
 	expandedPath := q.ExpandPath(request.Path)
@@ -154,12 +163,13 @@ func (q *TurnQueue) acquireWriterTurn(
 			defer q.mutex.Unlock()
 			held.requestedPath, held.rebasedPaths[expandedPath] = request.Path, true
 			held.requestCount++
-			return held, nil
+			held.arrivedAt = q.logicalClock.Add(1)
+			return held, nil, nil
 		}
 		q.releaseTicket(held)
 	}
 	if err := q.authorizeWrite(ctx, request.Path); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	additionalPaths, rebasedPaths := request.AdditionalPaths, map[string]bool{expandedPath: true}
 	q.mutex.Lock()
@@ -178,8 +188,10 @@ func (q *TurnQueue) acquireWriterTurn(
 		}
 		turn = q.requestTicket(paths)
 	}
-	if err := q.pollTicket(ctx, turn, caller, time.Duration(request.PollInterval)); err != nil {
-		return nil, err
+	q.recordRequest(turn, request, expandedPath)
+	previewRoot, err := q.pollTicket(ctx, turn, caller, time.Duration(request.PollInterval))
+	if err != nil || previewRoot != nil {
+		return turn, previewRoot, err
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -188,7 +200,7 @@ func (q *TurnQueue) acquireWriterTurn(
 		turn.isForOneFile, turn.requestedPath = len(request.AdditionalPaths) == 0, request.Path
 		turn.rebasedPaths = rebasedPaths
 	}
-	return turn, nil
+	return turn, nil, nil
 }
 
 // GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one or it is bound to
@@ -196,6 +208,7 @@ func (q *TurnQueue) acquireWriterTurn(
 func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) func(*protocol.CommitResult) {
 	if held := q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}); held != nil {
 		q.nodes.addNodes(request.TreeNodes)
+		q.sendPreviews(held, request.Operations)
 		proposedAt := q.logicalClock.Add(1)
 		return func(result *protocol.CommitResult) {
 			if result != nil {

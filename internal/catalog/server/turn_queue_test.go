@@ -136,7 +136,7 @@ func refuseRebasedAttempt(
 ) {
 	t.Helper()
 	caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.Transaction}
-	_, err := queue.acquireWriterTurn(ctx, &protocol.WaitForTurnRequest{Path: path}, caller)
+	_, _, err := queue.acquireWriterTurn(ctx, &protocol.WaitForTurnRequest{Path: path}, caller)
 	require.NoError(t, err)
 	conflict := protocol.EncodeError(errcode.Conflict)
 	queue.GateCommit(ctx, request)(&protocol.CommitResult{Refusal: conflict, FailedOperation: failedIndex})
@@ -167,7 +167,8 @@ func TestPollingWritersKeepTheirOrderWhileTheQueueAdvances(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), requestTimeout)
 			defer cancel()
 			request := &protocol.WaitForTurnRequest{Path: "/hot", PollInterval: int64(requestTimeout / 3)}
-			return queue.acquireWriterTurn(ctx, request, writer{"", transaction})
+			turn, _, err := queue.acquireWriterTurn(ctx, request, writer{"", transaction})
+			return turn, err
 		}
 		granted := make(chan uint64, writerCount)
 		for _, transaction := range listTransactions(writerCount + 1) {

@@ -53,14 +53,22 @@ func (q *TurnQueue) waitForGrant(ctx context.Context, waiting *ticket, waitTimeo
 			return false
 		}
 	}
+	q.mutex.Lock()
+	isBlocked := waiting.blockedPathCount > 0
+	q.mutex.Unlock()
+	if isBlocked {
+		return false
+	}
 	q.scheduler.Go(func() { q.expireTurn(waiting, turnTimeout) })
 	return true
 }
 
 // pollTicket waits for the turn of caller's ticket. If pollInterval is positive, and the ticket has only advanced
 // within one, it fails with errcode.Locked and keeps the ticket for takeParkedTicket. So a request's timeout bounds the
-// time without progress, and not the length of the queue.
-func (q *TurnQueue) pollTicket(ctx context.Context, waiting *ticket, caller writer, pollInterval time.Duration) error {
+// time without progress, and not the length of the queue. It also keeps the ticket if it returns a previewRoot.
+func (q *TurnQueue) pollTicket(
+	ctx context.Context, waiting *ticket, caller writer, pollInterval time.Duration,
+) (previewRoot *protocol.Root, _ error) {
 	if pollInterval <= 0 {
 		pollInterval = sched.NoTimeout
 	} else {
@@ -69,14 +77,18 @@ func (q *TurnQueue) pollTicket(ctx context.Context, waiting *ticket, caller writ
 	for initialCount := q.countPredecessors(waiting); !q.waitForGrant(ctx, waiting, pollInterval, turnTimeout); {
 		if ctx.Err() != nil {
 			q.releaseTicket(waiting)
-			return ctx.Err()
+			return nil, ctx.Err()
+		}
+		if previewRoot = q.takePreview(waiting); previewRoot != nil {
+			q.parkTicket(waiting, caller)
+			return previewRoot, nil
 		}
 		if count := q.countPredecessors(waiting); count < initialCount {
 			q.parkTicket(waiting, caller)
-			return errcode.Locked.Errorf("the transaction still waits behind %d other writers", count)
+			return nil, errcode.Locked.Errorf("the transaction still waits behind %d other writers", count)
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 func (q *TurnQueue) countPredecessors(waiting *ticket) (count int) {

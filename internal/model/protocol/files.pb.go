@@ -619,7 +619,9 @@ type LookupResponse struct {
 	Revision   uint64        `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
 	LastRename *RenameRecord `protobuf:"bytes,11,opt,name=last_rename,json=lastRename,proto3" json:"last_rename,omitempty"`
 	// Set by WaitForTurn: the nodes above the request's block_indexes that earlier holders of the turn have sent.
-	TreeNodes     []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
+	TreeNodes []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
+	// Set by WaitForTurn in place of file: the root that the holder of the turn is committing. The caller is the next.
+	PreviewRoot   *Root `protobuf:"bytes,21,opt,name=preview_root,json=previewRoot,proto3" json:"preview_root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,13 @@ func (x *LookupResponse) GetLastRename() *RenameRecord {
 func (x *LookupResponse) GetTreeNodes() []*TreeNode {
 	if x != nil {
 		return x.TreeNodes
+	}
+	return nil
+}
+
+func (x *LookupResponse) GetPreviewRoot() *Root {
+	if x != nil {
+		return x.PreviewRoot
 	}
 	return nil
 }
@@ -908,9 +917,13 @@ type WaitForTurnRequest struct {
 	// repetition within 2 s keeps its position. A leader of v0.3.0 ignores it.
 	PollInterval int64 `protobuf:"varint,4,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
 	// A block in each leaf of the file that the transaction changes.
-	BlockIndexes  []uint64 `protobuf:"varint,5,rep,packed,name=block_indexes,json=blockIndexes,proto3" json:"block_indexes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BlockIndexes []uint64 `protobuf:"varint,5,rep,packed,name=block_indexes,json=blockIndexes,proto3" json:"block_indexes,omitempty"`
+	// The answer may be a preview_root, which keeps the request's position for 2 s.
+	AcceptsPreview bool `protobuf:"varint,6,opt,name=accepts_preview,json=acceptsPreview,proto3" json:"accepts_preview,omitempty"`
+	// The request continues one that has got a preview_root. Its answer is at least as new as the start of that one.
+	FollowsPreview bool `protobuf:"varint,7,opt,name=follows_preview,json=followsPreview,proto3" json:"follows_preview,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WaitForTurnRequest) Reset() {
@@ -976,6 +989,20 @@ func (x *WaitForTurnRequest) GetBlockIndexes() []uint64 {
 		return x.BlockIndexes
 	}
 	return nil
+}
+
+func (x *WaitForTurnRequest) GetAcceptsPreview() bool {
+	if x != nil {
+		return x.AcceptsPreview
+	}
+	return false
+}
+
+func (x *WaitForTurnRequest) GetFollowsPreview() bool {
+	if x != nil {
+		return x.FollowsPreview
+	}
+	return false
 }
 
 // TreeNode is a copy of a stored tree node. It only saves its recipient a read, which checks it against the pointer.
@@ -1095,7 +1122,7 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	" \x01(\bR\x12includesLastRename\x121\n" +
 	"\n" +
 	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\x12\"\n" +
-	"\x04view\x18\x1e \x01(\v2\x0e.cowstore.ViewR\x04view\"\xe7\x01\n" +
+	"\x04view\x18\x1e \x01(\v2\x0e.cowstore.ViewR\x04view\"\x9a\x02\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x1a\n" +
@@ -1104,7 +1131,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\vlast_rename\x18\v \x01(\v2\x16.cowstore.RenameRecordR\n" +
 	"lastRename\x121\n" +
 	"\n" +
-	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\"W\n" +
+	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\x121\n" +
+	"\fpreview_root\x18\x15 \x01(\v2\x0e.cowstore.RootR\vpreviewRoot\"W\n" +
 	"\fRenameRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12%\n" +
 	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfterJ\x04\b\x02\x10\x03\"\xdc\x01\n" +
@@ -1120,13 +1148,15 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x04view\x18\x1e \x01(\v2\x0e.cowstore.ViewR\x04view\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\xbf\x01\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"\x91\x02\n" +
 	"\x12WaitForTurnRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12)\n" +
 	"\x10additional_paths\x18\x03 \x03(\tR\x0fadditionalPaths\x12#\n" +
 	"\rpoll_interval\x18\x04 \x01(\x03R\fpollInterval\x12#\n" +
-	"\rblock_indexes\x18\x05 \x03(\x04R\fblockIndexes\"V\n" +
+	"\rblock_indexes\x18\x05 \x03(\x04R\fblockIndexes\x12'\n" +
+	"\x0faccepts_preview\x18\x06 \x01(\bR\x0eacceptsPreview\x12'\n" +
+	"\x0ffollows_preview\x18\a \x01(\bR\x0efollowsPreview\"V\n" +
 	"\bTreeNode\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
 	"\apointer\x18\x02 \x01(\fR\apointer\x12\x18\n" +
@@ -1177,13 +1207,14 @@ var file_internal_model_protocol_files_proto_depIdxs = []int32{
 	1,  // 7: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
 	8,  // 8: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
 	12, // 9: cowstore.LookupResponse.tree_nodes:type_name -> cowstore.TreeNode
-	5,  // 10: cowstore.ListRequest.view:type_name -> cowstore.View
-	1,  // 11: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	13, // 10: cowstore.LookupResponse.preview_root:type_name -> cowstore.Root
+	5,  // 11: cowstore.ListRequest.view:type_name -> cowstore.View
+	1,  // 12: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
