@@ -170,26 +170,47 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 // CopyFileRange implements fuse.RawFileSystem. A copy from the start of a committed version over all of a file is a
 // clone. For any other, and with O_SYNC or O_DSYNC, EOPNOTSUPP makes the kernel copy the bytes.
 func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	source, handle := h.files.getHandle(in.FhIn).inode, h.files.getHandle(in.FhOut)
-	target, offset := handle.inode, int64(in.OffIn)
-	defer lockInodes(source, target)()
+	handle := h.files.getHandle(in.FhOut)
+	if in.NodeId > snapshotNodeBase {
+		source := h.snapshotReaders.acquireReader(in.NodeId, nil)
+		if source == nil {
+			// The watchdog has answered, and the process has closed the file.
+			return 0, fuse.EBADF
+		}
+		defer h.snapshotReaders.releaseReader(in.NodeId, false)
+		defer lockInodes(handle.inode, nil)()
+		return h.cloneRange(in, handle, source.Reader, func() bool { return true })
+	}
+	source := h.files.getHandle(in.FhIn).inode
+	defer lockInodes(source, handle.inode)()
+	if source.draft != nil || source.save.GetFailure() != nil || source.reader == nil {
+		return 0, fuse.ENOTSUP
+	}
+	return h.cloneRange(in, handle, source.reader, func() bool { return h.isRetained(source) })
+}
+
+// cloneRange serves COPY_FILE_RANGE from source. It requires the mutex of handle's inode.
+func (h *fileHandler) cloneRange(
+	in *fuse.CopyFileRangeIn, handle *fileHandle, source *cowstore.Reader, isRetained func() bool,
+) (uint32, fuse.Status) {
 	if err := h.watchdog.checkPending(in.Unique); err != nil {
 		return 0, h.convertError(err)
 	}
-	length := min(in.Len, uint64(source.info.Size-offset), maxCopyLength)
+	target, offset := handle.inode, int64(in.OffIn)
+	length := min(in.Len, uint64(source.Size()-offset), maxCopyLength)
 	isPrefix := in.OffOut == in.OffIn && (offset == target.info.Size || offset == 0 && int64(length) >= target.info.Size)
-	if !isPrefix || handle.GetOpener().IsSynchronous || source.draft != nil || source.save.GetFailure() != nil ||
-		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.reader.Info().Version) {
+	if !isPrefix || handle.GetOpener().IsSynchronous ||
+		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.Info().Version) {
 		return 0, fuse.ENOTSUP
 	}
 	if offset == 0 {
 		// A clone would hide a lost block. The kernel's reads report it, and any error of this check that persists.
-		if isAvailable, _ := source.reader.IsAvailable(); !isAvailable || !h.isRetained(source) {
+		if isAvailable, _ := source.IsAvailable(); !isAvailable || !isRetained() {
 			return 0, fuse.ENOTSUP
 		}
 	}
 	return uint32(length), h.convertError(h.publisher.runChange(target, handle.Write(int(in.Pid)), func(d *draft) error {
-		return d.clonePrefix(source.reader, offset+int64(length))
+		return d.clonePrefix(source, offset+int64(length))
 	}))
 }
 

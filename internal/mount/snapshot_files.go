@@ -91,13 +91,13 @@ func (r *snapshotReaders) closeIfUnused(reader *snapshotReader) {
 
 // acquireReader needs no round trip while the mount's lease holds the snapshot.
 func (h *snapshotHandler) acquireReader(n *snapshotNode) (reader *snapshotReader, err error) {
-	if reader = h.readers.acquireReader(n.id, nil); reader != nil {
+	if reader = h.snapshotReaders.acquireReader(n.id, nil); reader != nil {
 		return reader, nil
 	}
 	err = n.useEntry(h.ctx, "", func(entry cowstore.ViewEntry) error {
 		opened, err := entry.Open(h.fileCtx)
 		if err == nil {
-			reader = h.readers.acquireReader(n.id, opened)
+			reader = h.snapshotReaders.acquireReader(n.id, opened)
 		}
 		return wrapError(err, cowstore.ErrLimitExceeded, errOpenLimit)
 	})
@@ -111,7 +111,7 @@ func (h *snapshotHandler) serveReader(header *fuse.InHeader, handle func(*snapsh
 		if err != nil {
 			return err
 		}
-		defer h.readers.releaseReader(n.id, h.isWholeMount)
+		defer h.snapshotReaders.releaseReader(n.id, h.isWholeMount)
 		return handle(reader)
 	}, nil)
 }
@@ -130,12 +130,12 @@ func (h *snapshotHandler) Open(_ cancellation, in *fuse.OpenIn, out *fuse.OpenOu
 	return h.serveNode(&in.InHeader, h.timeout, func(n *snapshotNode) error {
 		_, err := h.acquireReader(n)
 		return err
-	}, func() { h.readers.releaseReader(in.NodeId, false) })
+	}, func() { h.snapshotReaders.releaseReader(in.NodeId, false) })
 }
 
 func (h *snapshotHandler) Release(_ cancellation, in *fuse.ReleaseIn) {
 	if !h.isWholeMount {
-		h.readers.releaseReader(in.NodeId, false)
+		h.snapshotReaders.releaseReader(in.NodeId, false)
 	}
 }
 

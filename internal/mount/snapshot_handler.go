@@ -23,7 +23,6 @@ type snapshotHandler struct {
 	readOnlyHandler
 	*volume
 	nodes    *snapshotNodeTable
-	readers  *snapshotReaders
 	listings snapshotListings
 	// isWholeMount means `mount --snapshot`. ENOSYS then tells the kernel never to send that kind of request again.
 	isWholeMount bool
@@ -32,9 +31,10 @@ type snapshotHandler struct {
 
 // newSnapshotHandler accepts nil for the root of a live mount.
 func newSnapshotHandler(v *volume, root *openedSnapshot, options Options) *snapshotHandler {
+	v.snapshotReaders = newSnapshotReaders()
 	return &snapshotHandler{
 		readOnlyHandler: readOnlyHandler{fuse.NewDefaultRawFileSystem()}, volume: v, nodes: newSnapshotNodeTable(root),
-		readers: newSnapshotReaders(), listings: newSnapshotListings(), isWholeMount: root != nil,
+		listings: newSnapshotListings(), isWholeMount: root != nil,
 		fileTimeout: options.FileTimeout,
 	}
 }

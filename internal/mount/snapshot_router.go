@@ -47,14 +47,6 @@ func (r *snapshotRouter) Rmdir(c cancellation, in *fuse.InHeader, name string) f
 	return r.RawFileSystem.Rmdir(c, in, name)
 }
 
-// CopyFileRange leaves a copy from a snapshot to the kernel.
-func (r *snapshotRouter) CopyFileRange(c cancellation, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
-	if r.isSnapshotNode(in.NodeId) {
-		return 0, fuse.ENOTSUP
-	}
-	return r.RawFileSystem.CopyFileRange(c, in)
-}
-
 func (r *snapshotRouter) Forget(id, lookupCount uint64) { r.selectHandler(id).Forget(id, lookupCount) }
 
 func (r *snapshotRouter) ReleaseDir(in *fuse.ReleaseIn) { r.selectHandler(in.NodeId).ReleaseDir(in) }

@@ -49,6 +49,8 @@ type volume struct {
 	probes      probeTable
 	retries     retryTable
 	watchdog    watchdog
+	// snapshotReaders has the open files of snapshots.
+	snapshotReaders *snapshotReaders
 	// committedGrowth is the number of bytes by which this mount's commits have extended files.
 	committedGrowth atomic.Int64
 	// failedDatabaseFiles has each *kernelInode of recordFailedDatabaseFile as a key.

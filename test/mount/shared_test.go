@@ -27,6 +27,7 @@ func TestSharedMount(t *testing.T) {
 		"other clients' entries":            testOwnersOfOtherClients,
 		"another machine's chmod":           testRemotePermissionChange,
 		"a killed mount":                    testSharedRecovery,
+		"snapshots":                         testSharedSnapshots,
 		"fstab":                             testFstab,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, startMount(t, cluster, "--allow-other")) })
@@ -77,6 +78,18 @@ func testRemotePermissionChange(t *testing.T, m *mount) {
 		m.runAsUser("2001", "cat directory/file directory/.cowstore-versions/file/*; ls directory/.cowstore-versions"))
 	peer.runScript("chown 2001 directory/file")
 	require.Equal(t, "secret", m.runAsUser("2001", "cat directory/file"))
+}
+
+func testSharedSnapshots(t *testing.T, m *mount) {
+	m.runScript("mkdir -m 700 home; echo private > home/file; echo own > file; chmod 600 file; chown -R 2001 home file")
+	m.createSnapshot("", "daily")
+	for prefix, served := range map[string]*mount{
+		".cowstore-snapshots/daily": m, ".": m.startPeer("--allow-other", "--snapshot", "daily"),
+	} {
+		script := fmt.Sprintf("cat %s/home/file %[1]s/file home/.cowstore-snapshots/daily/file", prefix)
+		require.Contains(t, served.runAsUser("2001", script), "private\nown\n")
+		require.Regexp(t, `^(.*Permission denied\n?){3}$`, served.runAsUser("2002", script))
+	}
 }
 
 func testSharedRecovery(t *testing.T, m *mount) {

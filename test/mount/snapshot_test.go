@@ -27,6 +27,7 @@ func TestSnapshots(t *testing.T) {
 		"grants":                        testSnapshotGrants,
 		"the index of a live directory": testSnapshotIndex,
 		"changes below the index":       testSnapshotIndexIsReadOnly,
+		"cp is a clone":                 testCopyFromSnapshot,
 		"warm":                          testWarmSnapshot,
 		"unknown names":                 testUnknownSnapshot,
 	})
@@ -203,6 +204,18 @@ print(*names)'`))
 	file := m.beginSave("live", "synced")
 	require.NoError(t, file.Sync())
 	require.Equal(t, "synced", m.getContent("live"))
+}
+
+func testCopyFromSnapshot(t *testing.T, m *mount) {
+	content := string(clustertest.GenerateContent(40 * blockSize))
+	m.putContent("cache", content)
+	m.createSnapshot("", "approved")
+	m.cluster.MustRun(t, "rm", m.root+"/cache")
+	m.cluster.MustRun(t, "purge", m.root)
+	m.runScript("cp .cowstore-snapshots/approved/cache restored")
+	require.Zero(t, m.stop())
+	require.Regexp(t, `"downloaded_bytes": \d{1,4},`, m.stdout.String(), "only tree nodes")
+	require.True(t, content == m.getContent("restored"))
 }
 
 func testWarmSnapshot(t *testing.T, m *mount) {
