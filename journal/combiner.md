@@ -86,3 +86,10 @@ newest version, so figures from before and after db81ed7 differ by this as well.
 | shared 8-core VM, 256 workers, 512 MiB files: conflicts per publish | 0.40, 0.37 | 0.05, 0.05 |
 | puts per publish | 4.35, 4.42 | 3.62, 3.69 |
 | KB written per publish | 1,091, 1,099 | 879, 897 |
+
+## At full size
+
+Beside the main job, 40 hosts offered 3,000 merges a second to three files of 64 KiB blocks for 20 s. All 59,957 succeeded, with a p99 of 460 ms, and none was overtaken by more than a second. A typical one took 131 ms:
+21 for the lookup, 8 for the tree walk, 21 for the put and 79 for the merge, which is the rest of one batch and then its own. The main job's p99 did not rise.
+
+The leader does no block I/O for them, because followers fold. On one machine, at about 2,400 a second, it used 0.25 cores.

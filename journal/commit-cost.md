@@ -58,7 +58,10 @@ The load itself used about 20 cores, and its reads' p99 before the burst was 13 
 
 The first execution had also been a pause. Without one the appliers are saturated, and a follower that is a little slower falls behind for the whole burst. The cause of the runs with several seconds was not isolated; in those, small operations failed too.
 
-The pause is now as long as the backlog allows: a burst gets 22 s in all. It follows the peak of the backlog. With the current backlog the pauses would grow as the queue drains, and by arithmetic the last commit would wait 30 s.
+The pause is now as long as the backlog allows: a burst gets 20 s in all. It follows the peak of the backlog. With the current backlog the pauses would grow as the queue drains, and by arithmetic the last commit would wait 30 s.
+
+**At full size** (the second run behind proxies), the main job's p99 beside the burst was 340 ms for publishes and 120 ms for reads, and 380 and 140 ms without it. But a large commit took about 300 ms there, and the least pause was half of that.
+So 2.1 a second were served, and 10 of 76 reached their timeout. The least pause is now an eighth.
 
 ## The bases
 

@@ -31,12 +31,22 @@ current root leads to, so a copy can neither forge nor reveal anything. A node t
 | one tree walk through the proxy | still a sequential read for each level, because the nodes are new, and were written through another proxy |
 | prefetch shortly before the turn | the root changes with the very last commit |
 | send a transaction with one `Rebase` edit to the combiner | thousands a second, but that is `Merge`: writers would share versions, and programs that call `WaitForTurn` would gain nothing |
-| grant the next turn when a commit is proposed | saves the log's round, about a third of what is left. The next commit would have to name a version that does not exist yet |
-
-**What stands in the way of more** is a durable put and a durable log entry, one after the other.
+| grant the next turn when a commit is proposed | the next commit would have to name a version that does not exist yet. See the preview below |
 
 ## The wait counted as overload
 
 3,000 writers on 500 clients made 40 commits a second at a load average of 70 to 100, and none failed. But some were overtaken by 7 s, and the breakdown put that time in no call.
 A commit held a permit of its client's concurrency limit while it waited for its turn, and its latency then lowered that limit. So a client's reads of other files waited too: for 4.2 s in
 `TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient`. The commit now returns the permit when it joins the queue. A holder whose first steps were slow is no longer demoted as late, because all others wait for it.
+
+## At full size: 24 a second, and a preview
+
+Beside the main job, 3,000 writers on 40 hosts made about 24 commits a second (12 to 32 in single seconds). A put took about 21 ms there and a commit 26, of which 16 were on the leader.
+
+The two can overlap without any change to what is committed. When the holder's commit arrives, the leader answers the next waiter's poll with that root, and keeps its position. The waiter rebases and uploads on it while it polls again.
+If its grant has the same root it commits at once, and otherwise it discards the work. The preview promises nothing, so a refused commit or a new leader only costs that upload.
+
+With a round trip of about 4 ms, which reproduced the full-size rate, two alternating pairs of runs gave 25.3 and 26.3 commits a second without the preview, and **30.7 and 35.3** with it.
+
+**What stands in the way of more:** two chains of about equal length remain. One is the preview's way to the client, the put, and the commit's way back. The other is the grant's way, the commit's, and the log entry.
+Shortening either alone gains nothing. Beyond both lies the combiner, which could give each patch a version of its own.

@@ -129,7 +129,7 @@ func TestPausesLetABurstOfLargeCommitsEndInTime(t *testing.T) {
 	}
 	require.Equal(t, targetBacklogDuration/commitCount*(commitCount-1), total)
 	require.Equal(t, maxPauseFactor*commitDuration, policy.computePause(cost, 0, commitDuration))
-	require.Equal(t, commitDuration/2, policy.computePause(cost, 1000*cost, commitDuration))
+	require.Equal(t, commitDuration/8, policy.computePause(cost, 1000*cost, commitDuration))
 }
 
 func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {

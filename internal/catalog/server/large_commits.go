@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// The pause after a large commit is from minPauseFactor to maxPauseFactor times its duration.
-	minPauseFactor, maxPauseFactor = 0.5, 3
+	// The pause after a large commit is from minPauseFactor to maxPauseFactor times its duration. The minimum is low
+	// because a long duration is mostly replication, which leaves the appliers idle too.
+	minPauseFactor, maxPauseFactor = 0.125, 3
 	// targetBacklogDuration is within a client's default timeout.
-	targetBacklogDuration = 22 * time.Second
+	targetBacklogDuration = 20 * time.Second
 )
 
 // serveLargeCommit keeps the commit's cost for a pause, if small commits have arrived meanwhile. The slowest replica
