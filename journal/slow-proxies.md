@@ -35,3 +35,14 @@ After an overload and after a power loss, weak proxies kept shedding for 15 to 5
 
 8% of the block servers' hosts took 15 to 60 ms for a put, against 3. A put waits for three, and a quiet client kept its partition for 16 puts. Through a proxy it now draws another after a put that took 1.5 times its median.
 That shifts small puts towards fast stores, which the catalog's weights by free space correct. Large puts are not affected.
+
+A client that reads directly, as all do at 4 MiB, hedged at twice its 95th percentile. With over 5% of slow hosts that percentile is theirs. In the [model of one proxy](block-path-overload.md), with
+`direct_transfer_size` at 8 KiB and a tenth of the hosts 100 ms slower, one run each:
+
+| | read p99 |
+| --- | --- |
+| a walk also names the stores that the proxy avoids | 111 ms |
+| a hedge at three times the median at the latest, and not before 30 ms for that reason | 55 ms |
+| both (chosen) | 36 to 48 ms |
+
+The median's rule applies only to quiet clients of a proxy. For all clients it raised the hedges of a saturated cluster from 197 to 806 in 12,800 gets.

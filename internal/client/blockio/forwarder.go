@@ -85,6 +85,16 @@ func (f *Forwarder) FindRoute(partition block.PartitionID) *protocol.Route {
 	return cached.route
 }
 
+// AppendAvoidedStores appends the members of route that a get would ask last.
+func (f *Forwarder) AppendAvoidedStores(stores []uint64, route *protocol.Route) []uint64 {
+	for _, member := range route.Members {
+		if f.client.health.isAvoided(member, getOperation) {
+			stores = append(stores, member.Store)
+		}
+	}
+	return stores
+}
+
 // ReplicateBatch sends a client's batch to the members of its partition, and reports their results. The request has
 // three members, and at least one block. An error means that nothing was sent.
 func (f *Forwarder) ReplicateBatch(

@@ -21,6 +21,8 @@ const (
 	probeInterval       = time.Second
 	minProbeTimeout     = 10 * time.Millisecond
 	defaultProbeTimeout = time.Second
+	// reportedPenalty is how long a client avoids a store that its proxy avoids.
+	reportedPenalty = time.Second
 	// probeCost is charged for all but one probe in each probeInterval.
 	probeCost retry.Cost = 1
 
@@ -137,9 +139,14 @@ func (h *healthTable) recordFailure(replica *protocol.Replica, operation operati
 // recordRefusal briefly avoids an overloaded store. Load is not failure: the penalty does not grow, and the server's
 // other stores stay in use.
 func (h *healthTable) recordRefusal(replica *protocol.Replica, operation operation) {
+	h.avoidStore(penaltyKey{replica.Store, operation}, penaltyBackoff.Initial)
+}
+
+// avoidStore makes a penalty last for at least duration, without raising its level.
+func (h *healthTable) avoidStore(key penaltyKey, duration time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	key, endsAt := penaltyKey{replica.Store, operation}, h.scheduler.Now()+penaltyBackoff.Initial
+	endsAt := h.scheduler.Now() + duration
 	if current, ok := h.penalties[key]; !ok || current.endsAt < endsAt {
 		h.penalties[key] = penalty{requiredSuccesses: current.requiredSuccesses, endsAt: endsAt}
 	}

@@ -11,8 +11,11 @@ import (
 const (
 	// A get is hedged after hedgeFactor times the 95th percentile. A hedge usually costs a disk read, because only the
 	// preferred replica has the block cached.
-	hedgeFactor   = 2
-	minHedgeDelay = time.Millisecond
+	hedgeFactor = 2
+	// If over 5% of the servers are slow, that percentile is theirs. A quiet client asks each too rarely to avoid them, so
+	// it hedges after medianHedgeFactor times the median at the latest.
+	medianHedgeFactor = 3
+	minHedgeDelay     = time.Millisecond
 )
 
 // IdleTimer is an rpc.Caller that observes its connections.
@@ -35,7 +38,12 @@ func (d *download) hedgeIfDue() time.Duration {
 	if remainder := d.remainder.Load(); remainder != nil {
 		return remainder.hedgeIfDue()
 	}
-	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
+	latency, size := &d.client.getLatency, d.selection.GetLength()
+	tailDelay := max(minHedgeDelay, hedgeFactor*latency.estimateP95(size))
+	delay := tailDelay
+	if d.client.isQuiet() {
+		delay = min(delay, medianHedgeFactor*latency.estimateMedian(size))
+	}
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -45,10 +53,10 @@ func (d *download) hedgeIfDue() time.Duration {
 	if !slices.ContainsFunc(d.sources, func(s *source) bool { return s.isBusy }) || d.workerCount >= len(d.sources) {
 		return max(delay, (now-d.startedAt)/2)
 	}
-	if d.relayRequestCount > 0 || d.isWaitingForLink(now, delay) {
+	if d.relayRequestCount > 0 || d.isWaitingForLink(now, tailDelay) {
 		return delay
 	}
-	remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now
+	remaining := d.lastSentAt + exhaustedBudgetFactor*tailDelay - now
 	isPaid := d.client.retries.TakeTokens(retry.HedgeCost)
 	if remaining > 0 && !isPaid {
 		return remaining

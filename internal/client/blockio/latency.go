@@ -26,7 +26,7 @@ type latencyTracker struct {
 type latencyWindow struct {
 	samples     [windowLength]time.Duration
 	sampleCount int
-	p95         time.Duration
+	median, p95 time.Duration
 	// latestStart is the latest time at which a request was sent that has since finished.
 	latestStart time.Duration
 }
@@ -51,14 +51,29 @@ func (t *latencyTracker) addSample(size int, latency time.Duration) {
 		samples := window.samples
 		sorted := samples[:min(window.sampleCount, windowLength)]
 		slices.Sort(sorted)
+		window.median = sorted[len(sorted)/2]
 		window.p95 = sorted[min(len(sorted)*95/100+1, len(sorted)-1)]
 	}
+}
+
+func computeInitialLatency(size int) time.Duration {
+	return initialLatency + time.Duration(size)*initialLatencyPerByte
+}
+
+// estimateMedian is never below half of computeInitialLatency, so that cache hits do not make a read from a disk slow.
+func (t *latencyTracker) estimateMedian(size int) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if window := t.windows[t.findSizeClass(size)]; window != nil {
+		return max(window.median, computeInitialLatency(size)/2)
+	}
+	return computeInitialLatency(size)
 }
 
 func (t *latencyTracker) estimateP95(size int) time.Duration {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	initial := initialLatency + time.Duration(size)*initialLatencyPerByte
+	initial := computeInitialLatency(size)
 	switch window := t.windows[t.findSizeClass(size)]; {
 	case window == nil:
 		return initial

@@ -150,6 +150,9 @@ func (w *treeWalk) tryProxy(
 	w.client.downloadedBytes.Add(uint64(len(content)))
 	w.client.recordTransfer(len(content))
 	w.client.routes.addRoutes(response.Routes...)
+	for _, store := range response.AvoidedStores {
+		w.client.health.avoidStore(penaltyKey{store, getOperation}, reportedPenalty)
+	}
 	if content, err = w.acceptNodes(response.Nodes, content); err == nil && len(response.PartCrcs) > 0 {
 		err = w.acceptParts(response.PartCrcs, content)
 	}

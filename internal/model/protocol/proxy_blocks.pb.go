@@ -291,9 +291,11 @@ type WalkTreeResponse struct {
 	// The encoded block.Pointer of each node.
 	Nodes [][]byte `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The CRC of each part.
-	PartCrcs      []uint32 `protobuf:"fixed32,2,rep,packed,name=part_crcs,json=partCrcs,proto3" json:"part_crcs,omitempty"`
-	Routes        []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
-	Error         *Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	PartCrcs []uint32 `protobuf:"fixed32,2,rep,packed,name=part_crcs,json=partCrcs,proto3" json:"part_crcs,omitempty"`
+	Routes   []*Route `protobuf:"bytes,3,rep,name=routes,proto3" json:"routes,omitempty"`
+	Error    *Error   `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	// The members of routes that the proxy would ask last.
+	AvoidedStores []uint64 `protobuf:"fixed64,5,rep,packed,name=avoided_stores,json=avoidedStores,proto3" json:"avoided_stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,13 @@ func (x *WalkTreeResponse) GetRoutes() []*Route {
 func (x *WalkTreeResponse) GetError() *Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *WalkTreeResponse) GetAvoidedStores() []uint64 {
+	if x != nil {
+		return x.AvoidedStores
 	}
 	return nil
 }
@@ -641,12 +650,13 @@ const file_internal_model_protocol_proxy_blocks_proto_rawDesc = "" +
 	"\x06fanout\x18\x02 \x01(\rR\x06fanout\x12(\n" +
 	"\x05paths\x18\x03 \x03(\v2\x12.cowstore.TreePathR\x05paths\x12#\n" +
 	"\rincludes_data\x18\x04 \x01(\bR\fincludesData\x12\x18\n" +
-	"\atimeout\x18\x05 \x01(\x03R\atimeout\"\x95\x01\n" +
+	"\atimeout\x18\x05 \x01(\x03R\atimeout\"\xbc\x01\n" +
 	"\x10WalkTreeResponse\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\fR\x05nodes\x12\x1b\n" +
 	"\tpart_crcs\x18\x02 \x03(\aR\bpartCrcs\x12'\n" +
 	"\x06routes\x18\x03 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
-	"\x05error\x18\x04 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\xfb\x02\n" +
+	"\x05error\x18\x04 \x01(\v2\x0f.cowstore.ErrorR\x05error\x12%\n" +
+	"\x0eavoided_stores\x18\x05 \x03(\x06R\ravoidedStores\"\xfb\x02\n" +
 	"\x0fProxyPutRequest\x12%\n" +
 	"\x05route\x18\x01 \x01(\v2\x0f.cowstore.RouteR\x05route\x12\x1f\n" +
 	"\vlease_token\x18\x02 \x01(\fR\n" +

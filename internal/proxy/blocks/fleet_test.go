@@ -43,6 +43,7 @@ const (
 	// Each message counts messageOverhead more than its size.
 	linkBytesPerSecond, messageOverhead = 240e6, 3 << 10
 	linkStallPeriod                     = 100 * time.Millisecond
+	slowHostDelay                       = 100 * time.Millisecond
 	// A lookup takes catalogTime more than its messages.
 	catalogTime = 10 * time.Millisecond
 	// Each host stalls once in each stallPeriod, for up to maxStallTime.
@@ -53,6 +54,7 @@ type serverState int32
 
 const (
 	serverUp serverState = iota
+	serverSlow
 	serverSilent
 	serverStopped
 )
@@ -211,6 +213,8 @@ func (f *fleet) deliverRequest(
 		case serverStopped:
 			time.Sleep(delay)
 			return rpc.Message{}, errcode.Unreachable.Errorf("the server is stopped")
+		case serverSlow:
+			delay += slowHostDelay
 		case serverSilent:
 			delay = time.Hour
 		case serverUp:
@@ -373,6 +377,17 @@ func TestFleetRecoversFromSilentRack(t *testing.T) {
 	runWithFleet(t, func(t *testing.T, f *fleet) {
 		f.setRackState(1, serverSilent)
 		f.offerLoad(10*time.Second).requireLimits(t, 3)
+	})
+}
+
+// A tenth of the hosts add slowHostDelay to each request, which no client sees often enough to avoid them.
+func TestFleetHedgesDirectReadsAroundSlowHosts(t *testing.T) {
+	runWithFleet(t, func(t *testing.T, f *fleet) {
+		for _, client := range f.clients {
+			client.blocks.SetDirectTransferSize(8 << 10)
+		}
+		f.setRackState(1, serverSlow)
+		f.offerLoad(8*time.Second).requireLimits(t, 3)
 	})
 }
 

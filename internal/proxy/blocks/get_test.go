@@ -97,6 +97,20 @@ func TestLargeDataGoesDirectlyWithTheRouteOfTheWalk(t *testing.T) {
 	})
 }
 
+func TestDirectReadAvoidsServersThatTheProxyAvoids(t *testing.T) {
+	runWithProxy(t, func(t *testing.T, h *harness) {
+		for _, server := range h.Servers {
+			server.SetFault(blocklayer.Fault{Paused: true})
+			h.service.ObserveHealth(&protocol.ServerHealth{DownAddresses: []string{server.Address}})
+			reader, start := h.newClient(), time.Now()
+			reader.blocks.SetDirectTransferSize(blockSize)
+			reader.requireRange(17*blockSize, blockSize)
+			require.Less(t, time.Since(start), 10*roundTrip)
+			server.SetFault(blocklayer.Fault{})
+		}
+	})
+}
+
 func TestClientReadsDirectlyOnlyWhileItIsBusy(t *testing.T) {
 	runWithProxy(t, func(t *testing.T, h *harness) {
 		reader := h.newClient()

@@ -171,13 +171,15 @@ func (w *treeWalk) addParts(ctx context.Context, parts []blockio.Part, fetch blo
 	return nil
 }
 
-// addRoutes saves the client a request to the catalog before it reads the parts directly.
+// addRoutes saves the client a request to the catalog, and the discovery of failed servers, before it reads the parts
+// directly.
 func (w *treeWalk) addRoutes(parts []blockio.Part) {
 	for _, part := range parts[:min(len(parts), maxWalkPartCount)] {
 		partition := part.Range.ID.Partition
 		isListed := func(route *protocol.Route) bool { return route.Partition == uint32(partition) }
 		if route := w.forwarder.FindRoute(partition); route != nil && !slices.ContainsFunc(w.response.Routes, isListed) {
 			w.response.Routes = append(w.response.Routes, route)
+			w.response.AvoidedStores = w.forwarder.AppendAvoidedStores(w.response.AvoidedStores, route)
 		}
 	}
 }
