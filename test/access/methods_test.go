@@ -36,7 +36,7 @@ var methodsByCallers = map[string]string{
 	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
 		ListPins GetSpaceShares ConfigureVerification GetVerification GetClientLoad
-		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge
+		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge ListHeldVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,

@@ -145,3 +145,16 @@ func TestSnapshotsRotateAndExpire(t *testing.T) {
 	cluster.MustRun(t, "snapshot", "schedule", "/shot", "--disable")
 	require.JSONEq(t, "[]", cluster.MustRun(t, "snapshot", "schedule", "--json"))
 }
+
+func TestVerifyChecksWhatOnlyASnapshotKeeps(t *testing.T) {
+	t.Parallel()
+	cluster, content := startRetainingCluster(t), clustertest.GenerateContent(blockSize)
+	putContent(t, cluster, "/shot/a", content)
+	cluster.MustRun(t, "snapshot", "create", "/shot", "v1")
+	cluster.MustRun(t, "rm", "/shot/a")
+	cluster.MustRun(t, "purge", "/shot")
+	require.Eventually(t, func() bool { return cluster.Run(t, "verify", "/shot/a", "--data").ExitCode == 0 },
+		clustertest.Timeout, 100*time.Millisecond)
+	require.Equal(t, 3, cluster.CorruptCopies(t, content))
+	require.Contains(t, cluster.Run(t, "verify", "--data", "--json").Stdout, `"in_snapshot": true`)
+}

@@ -84,37 +84,75 @@ func scanChildNames(
 	reader state.Reader, directories []*storedEntry, firstName string,
 ) iter.Seq2[string, []*storedEntry] {
 	return func(yield func(string, []*storedEntry) bool) {
-		var byNextName btree.Map[string, []*storedEntry]
-		queueDirectories := func(directories []*storedEntry, lowestName string) {
-			for _, directory := range directories {
-				names := append(findNextName(reader, entryHeaders, directory, lowestName),
-					findNextName(reader, trash, directory, lowestName)...)
-				if len(names) > 0 {
-					queued, _ := byNextName.Get(slices.Min(names))
-					byNextName.Set(slices.Min(names), append(queued, directory))
-				}
+		var byNextName btree.Map[string, []*childCursor]
+		queueCursor := func(cursor *childCursor, lowestName string) {
+			inode := cursor.directory.file.Inode
+			name := findNextName(reader, entryHeaders, inode, &cursor.entryNames, lowestName)
+			deletedName := findNextName(reader, trash, inode, &cursor.trashNames, lowestName)
+			if name == "" || deletedName != "" && deletedName <= name {
+				name = deletedName
+			} else {
+				cursor.directory.undeletedName = name
+			}
+			if name != "" {
+				queued, _ := byNextName.Get(name)
+				byNextName.Set(name, append(queued, cursor))
 			}
 		}
-		queueDirectories(directories, firstName)
+		for _, directory := range directories {
+			queueCursor(&childCursor{directory: directory}, firstName)
+		}
 		for byNextName.Len() > 0 {
-			name, parents, _ := byNextName.PopMin()
+			name, cursors, _ := byNextName.PopMin()
+			parents := make([]*storedEntry, len(cursors))
+			for index, cursor := range cursors {
+				parents[index] = cursor.directory
+			}
 			// The order must not depend on firstName, because a page can end between two versions of one name.
 			slices.SortFunc(parents, func(a, b *storedEntry) int { return cmp.Compare(b.deletion, a.deletion) })
 			if !yield(name, parents) {
 				return
 			}
-			queueDirectories(parents, name+"\x01")
+			for _, cursor := range cursors {
+				queueCursor(cursor, name+"\x01")
+			}
 		}
 	}
 }
 
-// findNextName returns directory's first name in table from lowestName on, if it has one.
+// childCursor is the position of scanChildNames in one directory.
+type childCursor struct {
+	directory              *storedEntry
+	entryNames, trashNames nameBuffer
+}
+
+// nameBuffer has names that were read ahead, because a seek costs as much as reading dozens of rows.
+type nameBuffer struct {
+	names []string
+	// readCount doubles with each read, so that at most half of the rows are read in vain.
+	readCount  int
+	isComplete bool
+}
+
+// findNextName returns directory's first name in table from lowestName on, or "". lowestName must not fall.
 func findNextName[Row any](
-	reader state.Reader, table state.Table[Row], directory *storedEntry, lowestName string,
-) []string {
-	inode := directory.file.Inode
-	for key := range table.Scan(reader, newEntryKey(inode, lowestName), state.NewKey(inode+1)) {
-		return []string{decodeLocation(key).Name}
+	reader state.Reader, table state.Table[Row], directory uint64, buffer *nameBuffer, lowestName string,
+) string {
+	const maxReadCount = 64
+	for len(buffer.names) > 0 && buffer.names[0] < lowestName {
+		buffer.names = buffer.names[1:]
 	}
-	return nil
+	if len(buffer.names) == 0 && !buffer.isComplete {
+		buffer.readCount = min(max(2*buffer.readCount, 1), maxReadCount)
+		for key := range table.Scan(reader, newEntryKey(directory, lowestName), state.NewKey(directory+1)) {
+			if buffer.names = append(buffer.names, decodeLocation(key).Name); len(buffer.names) == buffer.readCount {
+				break
+			}
+		}
+		buffer.isComplete = len(buffer.names) < buffer.readCount
+	}
+	if len(buffer.names) == 0 {
+		return ""
+	}
+	return buffer.names[0]
 }

@@ -69,6 +69,18 @@ func (l *snapshotLoad) replayRound(b *testing.B) {
 	l.applierTime += readClock(b, unix.CLOCK_THREAD_CPUTIME_ID) - threadStart
 }
 
+// BenchmarkPurge erases b.N deleted files, without the purge of their rows.
+func BenchmarkPurge(b *testing.B) {
+	alice := newBenchmarkClient(b)
+	for index := 0; index < b.N; index += 1000 {
+		alice.createFiles(fmt.Sprint("/d/", index), 1000)
+	}
+	alice.requireCommit(newRemove("/d", true))
+	require.NoError(b, alice.machine.Sync())
+	b.ResetTimer()
+	require.GreaterOrEqual(b, alice.purgePath("/d"), b.N)
+}
+
 // BenchmarkSnapshotOverhead replays b.N publishes on each of several catalogs in turn, so that they see the same noise.
 // It reports the applier's time relative to the first. Each snapshot load starts with 10,000 snapshots, 1,000 of them
 // of one directory, and keeps adding more.

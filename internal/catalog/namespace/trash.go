@@ -80,6 +80,8 @@ type storedEntry struct {
 	parent *storedEntry
 	// deletion is the ID of the deletion of this entry, or else of its nearest deleted ancestor.
 	deletion uint64
+	// undeletedName is a name that this directory is known to have no trash row of, or empty.
+	undeletedName string
 }
 
 // findChild returns the newest retained entry of name in this directory, or nil.
@@ -93,7 +95,11 @@ func (e *storedEntry) findChild(reader state.Reader, name string) *storedEntry {
 
 // findDeletedChild returns the next older retained entry of the name in newerKey, or nil.
 func (e *storedEntry) findDeletedChild(reader state.Reader, newerKey state.Key) *storedEntry {
-	end := newEntryKey(e.file.Inode, decodeLocation(newerKey).Name+"\x01")
+	name := decodeLocation(newerKey).Name
+	if name == e.undeletedName {
+		return nil
+	}
+	end := newEntryKey(e.file.Inode, name+"\x01")
 	for key, row := range trash.Scan(reader, newerKey.AppendText("\x00"), end) {
 		if !isRetained(reader, row) {
 			break

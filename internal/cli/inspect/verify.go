@@ -59,6 +59,8 @@ func (d *Damage) addDamage(other Damage) {
 type DamagedVersion struct {
 	Path    string `json:"path"`
 	Version uint64 `json:"version"`
+	// IsHeld means that only snapshots keep the version, and that Path is its last one.
+	IsHeld bool `json:"in_snapshot,omitempty"`
 	Damage
 }
 
@@ -71,8 +73,9 @@ type Report struct {
 	Damaged []DamagedVersion `json:"damaged"`
 }
 
-// Verify checks the versions in path order. It holds no lease and delays no purge, so it ignores a version that expires
-// or is renamed while it runs. An error means that the check did not finish.
+// Verify checks the current and retained versions in path order, and then those that only snapshots keep. It holds no
+// lease and delays no purge, so it ignores a version that expires or is renamed while it runs. An error means that the
+// check did not finish.
 func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 	trees := &walker{
 		replicas: &replicaChecker{
@@ -83,20 +86,23 @@ func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 	report := Report{Damaged: []DamagedVersion{}}
 	var reportMutex sync.Mutex
 	group := sched.NewGroup(options.Scheduler, concurrentVersionCount)
-	err := visitVersions(ctx, options, func(file *protocol.FileInfo) error {
+	err := visitVersions(ctx, options, func(file *protocol.FileInfo, isHeld bool) error {
 		report.VersionCount++
 		group.Go(func() error {
-			damage, err := checkVersion(ctx, options.Catalog, trees, file)
+			damage, err := checkVersion(ctx, options.Catalog, trees, file, isHeld)
 			if damage != (Damage{}) {
 				reportMutex.Lock()
 				defer reportMutex.Unlock()
-				report.Damaged = append(report.Damaged, DamagedVersion{file.Path, file.Version, damage})
+				report.Damaged = append(report.Damaged, DamagedVersion{file.Path, file.Version, isHeld, damage})
 			}
 			return err
 		})
 		return group.Err()
 	})
 	if err := cmp.Or(err, group.Wait()); err != nil {
+		return Report{}, err
+	}
+	if report.Damaged, err = dropReleasedVersions(ctx, options, report.Damaged); err != nil {
 		return Report{}, err
 	}
 	report.BlockCount = trees.blockCount
@@ -106,26 +112,73 @@ func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 	return report, nil
 }
 
-func visitVersions(ctx context.Context, options VerifyOptions, visit func(*protocol.FileInfo) error) error {
+// visitVersions accepts a path that only snapshots have.
+func visitVersions(
+	ctx context.Context, options VerifyOptions, visit func(file *protocol.FileInfo, isHeld bool) error,
+) error {
+	var notFoundError error
 	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListVersions, options.Path) {
+		if errors.Is(err, errcode.NotFound) {
+			notFoundError = err
+			break
+		}
+		if err == nil {
+			err = visit(file, false)
+		}
 		if err != nil {
 			return err
 		}
-		if err := visit(file); err != nil {
+	}
+	err := visitHeldVersions(ctx, options, func(file *protocol.FileInfo) error {
+		notFoundError = nil
+		return visit(file, true)
+	})
+	return cmp.Or(err, notFoundError)
+}
+
+func visitHeldVersions(ctx context.Context, options VerifyOptions, visit func(*protocol.FileInfo) error) error {
+	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListHeldVersions, options.Path) {
+		if errors.Is(err, errcode.UnsupportedVersion) {
+			return nil // A leader of v0.3.0 has no snapshots.
+		}
+		if err == nil {
+			err = visit(file)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// dropReleasedVersions omits the held versions that may have been collected since they were listed.
+func dropReleasedVersions(
+	ctx context.Context, options VerifyOptions, damaged []DamagedVersion,
+) ([]DamagedVersion, error) {
+	isReleased := map[uint64]bool{}
+	for _, version := range damaged {
+		if version.IsHeld {
+			isReleased[version.Version] = true
+		}
+	}
+	if len(isReleased) == 0 {
+		return damaged, nil
+	}
+	err := visitHeldVersions(ctx, options, func(file *protocol.FileInfo) error {
+		delete(isReleased, file.Version)
+		return nil
+	})
+	return slices.DeleteFunc(damaged, func(version DamagedVersion) bool { return isReleased[version.Version] }), err
+}
+
 func checkVersion(
-	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo,
+	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo, isHeld bool,
 ) (Damage, error) {
 	damage := trees.checkTree(ctx, file.Root)
 	if err := trees.replicas.catalogError.Load(); err != nil {
 		return Damage{}, *err
 	}
-	if damage == (Damage{}) || strings.Count(file.Path, "/") > limits.MaxListedDepth {
+	if damage == (Damage{}) || isHeld || strings.Count(file.Path, "/") > limits.MaxListedDepth {
 		return damage, nil
 	}
 	// The version may have been collected since it was listed.

@@ -10,6 +10,9 @@ var (
 	ScheduleSnapshots = rpc.NewMethod[ScheduleSnapshotsRequest, CommitResult](412, "ScheduleSnapshots", rpc.RoleUser)
 )
 
+// ListHeldVersions is ListVersions for the versions that only snapshots keep, each at its last path, in no useful order.
+var ListHeldVersions = rpc.NewMethod[ListRequest, ListResponse](417, "ListHeldVersions", rpc.RoleAdmin)
+
 // Methods that read the past, which every catalog replica serves.
 var (
 	ListSnapshots = rpc.NewMethod[ListSnapshotsRequest, SnapshotPage](413, "ListSnapshots", rpc.RoleUser)
