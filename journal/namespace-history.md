@@ -6,6 +6,8 @@ at a past time, `diff -r`, the mount's cache and the mirror all need the same ro
 The starting point was a model-checked design: copy each ended entry and location to a past table, and queue a purge task for each copy. With a table for the change log,
 that is two more rows to write for a patch and six for a removal, and as many to delete later.
 
+[snapshots.md](snapshots.md) continues this entry.
+
 ## What was built, and where it differs from the model
 
 | decision | reason | consequence for snapshots |

@@ -61,11 +61,12 @@ type Service struct {
 	origins  originCache
 	subtrees *subtreeCache
 	// cloneRuns maps a cloneKey to its *cloneRun.
-	cloneRuns    sync.Map
-	abandoned    *abandonedTransactions
-	allocations  *allocationReports
-	removalClock removalClock
-	epochTimer   epochTimer
+	cloneRuns     sync.Map
+	abandoned     *abandonedTransactions
+	allocations   *allocationReports
+	removalClock  removalClock
+	epochTimer    epochTimer
+	scheduleAdded sched.Signal
 }
 
 // NewService returns the service of one catalog replica.
@@ -73,6 +74,7 @@ func NewService(options Options) *Service {
 	return &Service{
 		options: options, abandoned: newAbandonedTransactions(), allocations: newAllocationReports(),
 		removalClock: removalClock{latest: map[block.LeaseID]removalTime{}}, subtrees: newSubtreeCache(),
+		scheduleAdded: sched.NewSignal(),
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -24,6 +23,8 @@ import (
 const (
 	minScheduleInterval  = time.Second
 	schedulePollInterval = 500 * time.Millisecond
+	// idlePollInterval applies while there is no schedule, in case the request that adds one ends before its command.
+	idlePollInterval = time.Minute
 	// scheduleBatchLength is low, because each rotation reads its directory's snapshots.
 	scheduleBatchLength = 8
 	// maxKeepCount leaves room for the snapshots that are removed and not yet released.
@@ -46,6 +47,7 @@ func (s *Service) ScheduleSnapshots(
 		return nil, err
 	}
 	command := &catalogpb.ScheduleSnapshots{Caller: s.newCaller(ctx), Request: request}
+	defer s.scheduleAdded.Notify()
 	return scheduleCommand.Propose(ctx, s.options.Database, command)
 }
 
@@ -146,7 +148,15 @@ func isScheduleDue(reader state.Reader, row *catalogpb.ScheduleRow, now int64) b
 
 // runSnapshotSchedules takes the scheduled snapshots until ctx ends.
 func (s *Service) runSnapshotSchedules(ctx context.Context) {
-	for sched.Sleep(ctx, s.options.Scheduler, schedulePollInterval) == nil {
+	for ctx.Err() == nil {
+		interval := idlePollInterval
+		s.logFailure(ctx, "read the snapshot schedules", s.readLocal(func(reader state.Reader) {
+			for range scheduleKeys.Scan(reader, nil, nil) {
+				interval = schedulePollInterval
+				break
+			}
+		}))
+		s.options.Scheduler.Wait(ctx, s.scheduleAdded, interval)
 		s.logFailure(ctx, "take scheduled snapshots", s.runDueSchedules(ctx, s.options.Scheduler.WallTime))
 	}
 }
