@@ -84,7 +84,7 @@ groups:
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: The stores are at least 85% full. Add block servers or delete files.
+          summary: The stores are nearly full or fill within 30 days. Add block servers or delete files.
 
       # A server that returns from a long outage needs one cycle to catch up, which the delay allows for.
       - alert: CowstoreGarbageTooOld

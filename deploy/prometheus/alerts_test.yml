@@ -114,7 +114,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations:
-              summary: The stores are at least 85% full. Add block servers or delete files.
+              summary: The stores are nearly full or fill within 30 days. Add block servers or delete files.
 
   - interval: 5m
     input_series:

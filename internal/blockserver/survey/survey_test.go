@@ -294,6 +294,7 @@ func TestSlowEstimateOfSpaceServesTheNextRequest(t *testing.T) {
 			require.True(t, shares.IsMeasuring)
 			return shares
 		}
+		time.Sleep(time.Minute) // The servers report their used bytes.
 		require.EqualValues(t, 1, getShares().Margin)
 		time.Sleep(time.Minute)
 		shares := getShares()
@@ -301,6 +302,12 @@ func TestSlowEstimateOfSpaceServesTheNextRequest(t *testing.T) {
 		require.InDelta(t, 0.25, shares.Retained/(shares.Live+shares.Retained), 0.04)
 		require.InDelta(t, 1, shares.Live+shares.Retained+shares.Slack, 1e-6)
 		require.Greater(t, time.Duration(shares.Age), time.Minute)
+
+		for index := range 40 {
+			c.writeRandomRanges(fmt.Sprint("/later", index), true, 400, 1, 1<<22)
+		}
+		time.Sleep(time.Minute)
+		require.InDelta(t, 0.5, getShares().Margin, 0.1, "the previous estimate has seen half of the used bytes")
 		time.Sleep(time.Minute)
 	})
 }

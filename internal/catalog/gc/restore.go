@@ -91,7 +91,7 @@ func listRestoreAlerts(reader state.Reader) []*protocol.Alert {
 	case notRestored:
 		return nil
 	case awaitingVerification:
-		alert.Remedy = "start every block server; run `cowstore verify`, then `cowstore gc resume`"
+		alert.Remedy = "start every block server; run `cowstore verify --start`, then `cowstore gc resume`"
 	}
 	return []*protocol.Alert{alert}
 }

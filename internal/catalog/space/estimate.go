@@ -57,6 +57,8 @@ type estimate struct {
 	// Below "/", blocks without a version do not count.
 	path      string
 	startTime time.Duration
+	// usedBytes is that of all block servers at startTime.
+	usedBytes int64
 	// err is set before finished is closed.
 	finished chan struct{}
 	err      error

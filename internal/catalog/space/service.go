@@ -5,6 +5,7 @@ package space
 import (
 	"context"
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -105,6 +106,10 @@ func (s *Service) runEstimate(ctx context.Context, current *estimate) {
 
 // beginEstimate returns the running estimate of path, which it requests if there is none.
 func (s *Service) beginEstimate(path string) (*estimate, error) {
+	var usedBytes int64
+	for _, node := range s.options.ListNodes() {
+		usedBytes += node.UsedBytes
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.byPath[path] == nil {
@@ -117,7 +122,9 @@ func (s *Service) beginEstimate(path string) (*estimate, error) {
 		s.byPath[path] = &pathState{}
 	}
 	if s.byPath[path].running == nil {
-		next := &estimate{Service: s, path: path, startTime: s.options.Scheduler.Now(), finished: make(chan struct{})}
+		next := &estimate{
+			Service: s, path: path, startTime: s.options.Scheduler.Now(), usedBytes: usedBytes, finished: make(chan struct{}),
+		}
 		s.byPath[path].running, s.queue = next, append(s.queue, next)
 		s.requested.Notify()
 	}
@@ -143,7 +150,12 @@ func (s *Service) getShares(
 	defer s.mutex.Unlock()
 	shares := current.computeShares()
 	if kept := s.byPath[path]; !isFinished && shares.Margin > maxPartialMargin && kept != nil && kept.previous != nil {
-		shares = kept.previous.computeShares()
+		// The bytes that were added or freed since then may belong to any part.
+		previous, oldBytes, newBytes := kept.previous.computeShares(), kept.previous.usedBytes, current.usedBytes
+		previous.Margin += math.Abs(float64(newBytes-oldBytes)) / float64(max(oldBytes, newBytes, 1))
+		if previous.Margin < shares.Margin {
+			shares = previous
+		}
 	}
 	shares.IsMeasuring = !isFinished
 	return shares, current.err
