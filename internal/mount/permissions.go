@@ -17,7 +17,7 @@ const (
 	changeEntries = unix.W_OK | unix.X_OK
 	// executeFlag is __FMODE_EXEC, which marks the OPEN of an execve.
 	executeFlag = 0x20
-	// searchPermissionTimeout is how long lookups in a directory rely on its execute bit.
+	// searchPermissionTimeout is how long lookups in an uncached directory rely on its execute bit.
 	searchPermissionTimeout = 100 * time.Millisecond
 )
 
@@ -56,14 +56,15 @@ func (v *volume) newAccessContext(inodeID uint64, mask uint32) (context.Context,
 }
 
 // needsCurrentMode reports whether a check of mask must first ask the catalog, because a call can reach a directory
-// without a LOOKUP. Only a permitted search relies on a recent mode.
+// without a LOOKUP. Only a permitted search of an uncached directory relies on a recent mode.
 func (n *kernelInode) needsCurrentMode(mask uint32) bool {
 	if !n.isDirectory() {
 		return false
 	}
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	return mask != unix.X_OK || n.info.Mode&unix.S_IXUSR == 0 || time.Since(n.refreshedAt) > searchPermissionTimeout
+	return mask != unix.X_OK || n.info.Mode&unix.S_IXUSR == 0 || n.isFromCache ||
+		time.Since(n.refreshedAt) > searchPermissionTimeout
 }
 
 // serveIfPermitted runs handle if the thread has the access in mask to the request's inode.

@@ -182,3 +182,16 @@ func TestMountKeepsTheDirectoryThatItChanges(t *testing.T) {
 		return m.sumCatalogMetric(namespaceReadPattern)-readCount < fileCount/2
 	})
 }
+
+// The program's lookups name no ancestor, so only the directory's own copy tells of its new mode.
+func TestSearchOfACachedWorkingDirectoryFollowsItsMode(t *testing.T) {
+	m := startMount(t, startCluster(t))
+	peer := m.startPeer()
+	m.putContent("shot/scene", "content")
+	m.waitUntilCached(func() { m.describeShot(".") })
+	require.Equal(t, "OK\nEACCES", m.runWithoutOverride(`
+os.chdir("shot")
+print_errno(os.stat, "scene")
+os.chmod("`+peer.getPath("shot")+`", 0o600)
+print_errno(os.stat, "scene")`))
+}

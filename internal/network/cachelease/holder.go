@@ -14,8 +14,8 @@ import (
 const (
 	// minRenewalInterval bounds the requests that a proxy sends for all of its mounts.
 	minRenewalInterval = 10 * time.Millisecond
-	// pollPeriod is how long a Holder polls for invalidations after a grant. It outlasts the lease.
-	pollPeriod     = 2 * protocol.HonoredCacheLeaseDuration
+	// pollPeriod is how long a Holder polls for invalidations after a grant. The Grantor awaits none later.
+	pollPeriod     = protocol.HonoredCacheLeaseDuration
 	pollRetryDelay = 20 * time.Millisecond
 	// requestTimeout outlasts an election.
 	requestTimeout = 5 * time.Second
