@@ -200,7 +200,8 @@ func (m *snapshotMachine) rollBack(t *rapid.T) {
 func describeContent(tree treeCopy) map[string]string {
 	described := map[string]string{}
 	for path, file := range tree {
-		described[path] = fmt.Sprint(file.Type, file.Mode, file.Root.GetSize(), file.Root.GetPointer(), file.SymlinkTarget)
+		described[path] = fmt.Sprintf("%s %o %d %x %s",
+			file.Type, file.Mode, file.Root.GetSize(), file.Root.GetPointer(), file.SymlinkTarget)
 	}
 	return described
 }
@@ -280,7 +281,7 @@ func (m *snapshotMachine) renewReader(t *rapid.T) {
 func (m *snapshotMachine) advanceEpoch(t *rapid.T) {
 	c := m.client
 	c.renewLease(&protocol.RenewLeaseRequest{})
-	require.NoError(t, c.Service.advanceEpoch(c.ctx, query(c.fixture, GetEpoch)))
+	require.NoError(t, c.advanceEpoch(c.ctx, query(c.fixture, GetEpoch)))
 }
 
 func (m *snapshotMachine) runTasks(t *rapid.T) {
