@@ -25,9 +25,10 @@ whose files are over half of the archive loses only their own records.
 
 ## Measurements
 
-`bench commit` gave 12.4 bytes a record, so 30 days would take 10 GB. Its paths are short and similar; the limit of 32 GiB allows 44 bytes. `audit --json` read 103,255 records in 2.0 s, on a shared 32-core VM.
+`bench commit` gave 13.8 bytes a record at gzip's fastest level, which is used, and 12.4 at its default. So 30 days would take 11 GB. Its paths are short and similar; the limit of 32 GiB allows 44 bytes. `audit --json` read 103,255 records in 2.0 s, on a shared 32-core VM.
 
 ## Not built
 
-- `catalog remove` does not ask whether the other replicas have the archive. Replacing all of them faster than they copy it loses the old records.
-- A damaged file is read from a peer, but not replaced. A failing archive is logged, and has no alert.
+- `catalog remove` does not ask whether the other replicas have the archive. `status` warns with `audit_archive_incomplete`, but replacing all replicas faster than they copy it loses the old records.
+  The copy of a full archive was not timed.
+- A damaged file is read from a peer, but not replaced.

@@ -23,6 +23,8 @@ import (
 const (
 	// segmentLength is the number of sequences in one file. It is part of the stored format.
 	segmentLength = 1 << 14
+	// maxPageSize exceeds a usual segment, and any one record.
+	maxPageSize = 4 << 20
 	// segmentNameFormat takes segment.index and segment.majorityUser.
 	segmentNameFormat = "%016x-%08x.v1.gz"
 )
@@ -123,7 +125,10 @@ func (a *archive) writeSegment(written *segment, records []*protocol.AuditRecord
 	path := a.formatPath(*written)
 	err := atomicfile.Save(path, func(file io.Writer) (err error) {
 		buffered := bufio.NewWriter(file)
-		output := gzip.NewWriter(buffered)
+		output, err := gzip.NewWriterLevel(buffered, gzip.BestSpeed)
+		if err != nil {
+			return err
+		}
 		for _, record := range records {
 			if _, err := protodelim.MarshalTo(output, record); err != nil {
 				return err
@@ -169,13 +174,20 @@ func (a *archive) readSegment(stored segment, first uint64, maxCount int) (recor
 }
 
 // readPage implements protocol.ReadAuditArchive.
-func (a *archive) readPage(first uint64) (page *protocol.AuditArchivePage, err error) {
+func (a *archive) readPage(first uint64, maxCount int) (page *protocol.AuditArchivePage, err error) {
 	page = &protocol.AuditArchivePage{EndSequence: a.getEnd()}
 	for _, stored := range a.listSegments() {
 		if stored.index >= first/segmentLength {
-			if page.Records, err = a.readSegment(stored, first, pageRecordCount); err != nil || len(page.Records) > 0 {
+			if page.Records, err = a.readSegment(stored, first, maxCount); err != nil || len(page.Records) > 0 {
 				break
 			}
+		}
+	}
+	size := 0
+	for index, record := range page.Records {
+		if size += record.SizeVT(); size > maxPageSize {
+			page.Records = page.Records[:index]
+			break
 		}
 	}
 	return page, err

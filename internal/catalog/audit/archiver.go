@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"math"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -44,6 +42,8 @@ type Archiver struct {
 	archive archive
 	// loadArchive lists the directory at its first call.
 	loadArchive func() error
+	// laggingReplicas is nil unless this replica leads.
+	laggingReplicas atomic.Pointer[[]string]
 }
 
 // NewArchiver makes s use an archive. It precedes RegisterHandlers.
@@ -109,7 +109,7 @@ func (a *Archiver) collectSegment(ctx context.Context, first, end uint64) (recor
 		})
 		if err == nil && isArchived {
 			var archived []*protocol.AuditRecord
-			if archived, err = a.fetchPage(ctx, first); len(archived) > 0 {
+			if archived, err = a.fetchPage(ctx, first, segmentLength); len(archived) > 0 {
 				page = archived
 			}
 		}
@@ -129,86 +129,39 @@ func (a *Archiver) serveArchive(
 	if err := a.loadArchive(); err != nil {
 		return nil, err
 	}
-	return a.archive.readPage(request.FirstSequence)
+	return a.archive.readPage(request.FirstSequence, int(request.MaxCount))
 }
 
-// readArchives reads this replica's archive and then the other voters', until isSufficient accepts a page.
-func (a *Archiver) readArchives(
-	ctx context.Context, first uint64, isSufficient func(*protocol.AuditArchivePage) bool,
-) (firstError error) {
-	request := &protocol.ReadAuditArchiveRequest{FirstSequence: first}
-	page, firstError := a.serveArchive(ctx, request)
-	if firstError == nil && isSufficient(page) {
-		return nil
+// listVoters begins with nil, which stands for this replica.
+func (a *Archiver) listVoters() []*protocol.CatalogReplica {
+	return append([]*protocol.CatalogReplica{nil}, a.ListOtherVoters()...)
+}
+
+func (a *Archiver) readArchive(
+	ctx context.Context, voter *protocol.CatalogReplica, request *protocol.ReadAuditArchiveRequest,
+) (*protocol.AuditArchivePage, error) {
+	if voter == nil {
+		return a.serveArchive(ctx, request)
 	}
-	for _, voter := range a.ListOtherVoters() {
-		callContext, cancel := a.service.scheduler.WithTimeout(ctx, peerTimeout)
-		page, err := protocol.ReadAuditArchive.Call(callContext, a.Caller, voter.Address, request)
-		if cancel(); err == nil && isSufficient(page) {
-			return nil
+	ctx, cancel := a.service.scheduler.WithTimeout(ctx, peerTimeout)
+	defer cancel()
+	return protocol.ReadAuditArchive.Call(ctx, a.Caller, voter.Address, request)
+}
+
+// fetchPage returns up to maxCount of the oldest archived records from first on. It returns none only if every voter
+// lacks them, as after a restore to new directories.
+func (a *Archiver) fetchPage(ctx context.Context, first uint64, maxCount uint32) ([]*protocol.AuditRecord, error) {
+	var firstError error
+	for _, voter := range a.listVoters() {
+		page, err := a.readArchive(ctx, voter, &protocol.ReadAuditArchiveRequest{FirstSequence: first, MaxCount: maxCount})
+		if err == nil && len(page.Records) > 0 {
+			return page.Records, nil
 		}
 		firstError = cmp.Or(firstError, err)
 	}
-	return firstError
-}
-
-// fetchPage returns the oldest archived records from first on. It returns none only if every voter lacks them, as after
-// a restore to new directories.
-func (a *Archiver) fetchPage(ctx context.Context, first uint64) (records []*protocol.AuditRecord, _ error) {
-	err := a.readArchives(ctx, first, func(page *protocol.AuditArchivePage) bool {
-		records = page.Records
-		return len(records) > 0
-	})
-	if err != nil {
+	if firstError != nil {
 		return nil, errcode.Unavailable.Errorf("no replica serves the archived audit records from sequence=%d: %s",
-			first, err.Error())
+			first, firstError.Error())
 	}
-	return records, nil
-}
-
-// releaseRecords lets the state drop the records that a majority has archived. It runs on the leader.
-func (a *Archiver) releaseRecords(ctx context.Context) error {
-	var releasedEnd, newest uint64
-	readCounters := func(reader state.Reader) error {
-		releasedEnd, newest = archivedEnd.Get(reader), lastSequence.Get(reader)
-		return nil
-	}
-	if a.service.database.GetLocalLevel() < feature.Level3 {
-		return nil
-	}
-	// findFirstOfNewest searches the state for the end of the previous era.
-	if err := a.service.database.ReadLocal(readCounters); err != nil ||
-		newest%block.RevisionStride < segmentLength-1 || findSegmentEnd(releasedEnd) > newest+1 {
-		return err
-	}
-	var ends []uint64
-	majority := (len(a.ListOtherVoters())+1)/2 + 1
-	err := a.readArchives(ctx, math.MaxUint64, func(page *protocol.AuditArchivePage) bool {
-		if page.EndSequence > releasedEnd {
-			ends = append(ends, page.EndSequence)
-		}
-		return len(ends) == majority
-	})
-	if len(ends) < majority {
-		return err
-	}
-	for end := min(slices.Min(ends), newest+1); releasedEnd < end && err == nil; {
-		if _, err = trimCommand.Propose(ctx, a.service.database, &protocol.AuditSequenceList{ArchivedEnd: end}); err == nil {
-			err = cmp.Or(a.service.database.ReadLocal(readCounters), sched.Sleep(ctx, a.service.scheduler, 0))
-		}
-	}
-	return err
-}
-
-// advanceArchivedEnd moves archivedEnd toward end, and deletes the rows that it passes, at most one page.
-func advanceArchivedEnd(tx *state.Tx, end uint64) {
-	first := archivedEnd.Get(tx)
-	page := scanPage(tx, userRecords, first, end)
-	for _, record := range page {
-		userRecords.Delete(tx, state.NewKey(record.Sequence))
-	}
-	if len(page) == pageRecordCount {
-		end = page[len(page)-1].Sequence + 1
-	}
-	archivedEnd.Set(tx, max(first, end))
+	return nil, nil
 }

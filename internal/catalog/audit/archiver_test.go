@@ -117,6 +117,21 @@ func TestRecordsLeaveTheStateOnceAMajorityHasArchivedThem(t *testing.T) {
 	g.requireSequences(0, 1, lastSequence)
 }
 
+func TestArchiveThatLacksManyRecordsRaisesAnAlert(t *testing.T) {
+	g := newReplicaGroup(t, feature.Level3)
+	index, _ := g.machine.GetApplied()
+	g.machine.Rewrite(index+1, func(tx *state.Tx) { lastSequence.Set(tx, maxArchiveLag) })
+	g.appendRecords(segmentLength)
+	listAlerts := func(archivingIndexes ...int) []*protocol.Alert {
+		var status protocol.ClusterStatus
+		g.archiveRecords(archivingIndexes...)
+		g.replicas[0].ReportStatus(&status)
+		return status.Alerts
+	}
+	require.Equal(t, "the audit archive lacks over 1048576 records on the leader", listAlerts(1, 2)[0].Message)
+	require.Empty(t, listAlerts(0))
+}
+
 func TestNothingIsArchivedBelowLevel3(t *testing.T) {
 	g := newReplicaGroup(t, feature.Level2)
 	g.appendRecords(segmentLength)

@@ -125,7 +125,7 @@ func (s *Service) fetchPage(
 	if err != nil || firstArchived == 0 || s.archiver == nil {
 		return page, err
 	}
-	archived, err := s.archiver.fetchPage(ctx, firstArchived)
+	archived, err := s.archiver.fetchPage(ctx, firstArchived, pageRecordCount)
 	if len(archived) > 0 {
 		// The page ends with the archive's, because the state may lack the records that follow.
 		end := min(archived[len(archived)-1].Sequence, page.NewestSequence) + 1

@@ -20,6 +20,9 @@ const (
 
 // RunLeader deletes the archived records, and keeps the others near capacity, until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
+	if s.archiver != nil {
+		defer s.archiver.laggingReplicas.Store(nil)
+	}
 	nextTrimSequence := uint64(capacity)
 	for sched.Sleep(ctx, s.scheduler, trimPollInterval) == nil {
 		// A trim fails only if the log accepts no entry, which has its own alerts. The next poll repeats it.

@@ -48,6 +48,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Collector.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
+	s.Audit.ReportStatus(status)
 	upgrade.ReportStatus(reader, status)
 	s.reportStalledTasks(reader, status)
 	s.reportProbes(status)

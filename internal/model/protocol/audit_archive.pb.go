@@ -24,6 +24,7 @@ const (
 type ReadAuditArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
+	MaxCount      uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -61,6 +62,13 @@ func (*ReadAuditArchiveRequest) Descriptor() ([]byte, []int) {
 func (x *ReadAuditArchiveRequest) GetFirstSequence() uint64 {
 	if x != nil {
 		return x.FirstSequence
+	}
+	return 0
+}
+
+func (x *ReadAuditArchiveRequest) GetMaxCount() uint32 {
+	if x != nil {
+		return x.MaxCount
 	}
 	return 0
 }
@@ -123,9 +131,10 @@ var File_internal_model_protocol_audit_archive_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_audit_archive_proto_rawDesc = "" +
 	"\n" +
-	"+internal/model/protocol/audit_archive.proto\x12\bcowstore\x1a$internal/model/protocol/access.proto\"@\n" +
+	"+internal/model/protocol/audit_archive.proto\x12\bcowstore\x1a$internal/model/protocol/access.proto\"]\n" +
 	"\x17ReadAuditArchiveRequest\x12%\n" +
-	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\"f\n" +
+	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1b\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"f\n" +
 	"\x10AuditArchivePage\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.cowstore.AuditRecordR\arecords\x12!\n" +
 	"\fend_sequence\x18\x02 \x01(\x04R\vendSequenceB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
