@@ -14,17 +14,17 @@ garbage_deadline_s=227
 sample_interval_s=5
 
 user_count=3
-# The stores have room for five processes' files and their garbage.
-process_count=5
-clients_per_process=50
+# The stores have room for four processes' files and their garbage.
+process_count=4
+clients_per_process=63
 publish_rate=150
 max_rate_percent=400
 studio_file_size=256MiB
 fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
-schedule=("cold-start 65 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "rack-cut 65 100" "merged-commits 35 100" "large-commits 35 100" "strict-writers 60 100" "overload 60 400"
-  "after-overload 30 100" "power-loss 80 100" "ramp-150 25 150" "ramp-200 25 200" "idle 30 0")
+schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
+  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "overload 60 400" "after-overload 30 100"
+  "power-loss 80 100" "ramp-150 20 150" "ramp-200 20 200" "after-ramp 15 100" "strict-writers 105 100" "idle 30 0")
 # These three are totals of all hosts.
 merged_rate=3000
 strict_writer_count=3000
