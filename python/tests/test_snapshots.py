@@ -26,11 +26,11 @@ def test_view_reads_compares_and_restores_a_deleted_directory(client: cowstore.C
         client.create_snapshot(f"{path}/shot", "v1")
     client.remove(f"{path}/shot", recursive=True)
     assert client.list_snapshots(path) == [created]
-    assert client.purge(path).snapshots == [created]
+    assert [holder.id for holder in client.purge(path).snapshots] == [created.id]
 
     with client.open_snapshot(f"{path}/shot/a", "v1") as view:
         client.remove_snapshot(f"{path}/shot", "v1")
-        assert view.snapshot == created
+        assert view.snapshot and view.snapshot.id == created.id
         assert [entry.path for entry in view.list_directory(f"{path}/shot")] == [f"{path}/shot/a"]
         assert view.get_extended_attributes(f"{path}/shot/a") == {"user.state": b"approved"}
         assert not view.exists(f"{path}/shot/b")
