@@ -38,6 +38,7 @@ It keeps no state, so any replica can write the next one, and it verifies the ch
 ## The log
 
 It held 10 to 20 s of the peak. Every replica now keeps up to 512 MiB more for a member that lags, by the applied index in that member's last ping, because the absent one is often the leader that knew the others' positions.
+It keeps at most twice the size of the state, because the snapshot of a small catalog is the smaller transfer.
 The leader has 2 MiB in flight to it instead of 16. A follower that fell behind refused reads only until it was 0.4 s behind, and then held them for that long. It now refuses until it is within a tick, and campaigns last.
 
 Snapshots are not paced: a slower transfer needs more log than the leader keeps.

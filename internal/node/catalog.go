@@ -220,6 +220,7 @@ func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc
 		Address:         node.Address,
 		Peers:           node.Catalogs,
 		Machine:         machine,
+		GetStateSize:    machine.GetStoredSize,
 		Cluster:         backup.Cluster{Scheduler: sched.System, Machine: machine, Client: client},
 		Caller:          caller,
 		Logger:          slog.Default(),

@@ -54,6 +54,8 @@ type Options struct {
 	Logger *slog.Logger
 	// MaxLogSize bounds the bytes of applied entries while no member lags. The default is 64 MiB.
 	MaxLogSize int
+	// GetStateSize returns the bytes of Machine on disk, and must not block. It may be nil.
+	GetStateSize func() int64
 	// IsSimulated lets the replica run in a synctest bubble. It then measures neither the network poller nor CPU time.
 	IsSimulated bool
 	// CountSegments is that of core.Config, for the connections of Caller.
@@ -68,6 +70,16 @@ func (o Options) applyDefaults() Options {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.MaxLogSize = cmp.Or(o.MaxLogSize, defaultMaxLogSize)
 	return o
+}
+
+// computeCatchUpLogSize keeps no log that far exceeds the state, whose snapshot is then the smaller transfer.
+func (o Options) computeCatchUpLogSize() int {
+	const logBytesPerStateByte = 2
+	size := catchUpLogFactor * o.MaxLogSize
+	if o.GetStateSize != nil {
+		size = min(size, logBytesPerStateByte*int(o.GetStateSize()))
+	}
+	return size
 }
 
 func (o Options) buildLogOptions() raftlog.Options {

@@ -77,7 +77,7 @@ func Open(options Options) (*Replica, error) {
 			r.reads.closeGroup()
 			r.leaderReads.closeGroup()
 		},
-		MaxLogSize: options.MaxLogSize, CatchUpLogSize: catchUpLogFactor * options.MaxLogSize,
+		MaxLogSize: options.MaxLogSize, GetCatchUpLogSize: options.computeCatchUpLogSize,
 		MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)
 	if err != nil {

@@ -61,6 +61,7 @@ type Machine struct {
 	checkpoint   atomic.Pointer[Checkpoint]
 	damage       sched.Signal
 	isSuspended  atomic.Bool
+	storedSize   atomic.Int64
 	// isAppliedElsewhere is nil until SetPanicCheck is called.
 	isAppliedElsewhere func(index uint64) bool
 	// guard is nil until SetGuard is called.
@@ -256,6 +257,9 @@ func (m *Machine) GetApplied() (index uint64, metadata []byte) {
 	defer snapshot.release()
 	return snapshot.getApplied()
 }
+
+// GetStoredSize returns the bytes on disk at the last Sync, or at the later Open or InstallSnapshot.
+func (m *Machine) GetStoredSize() int64 { return m.storedSize.Load() }
 
 // Sync makes every applied entry durable. Unlike Pebble's Flush, it returns if the disk is full or has failed.
 func (m *Machine) Sync() error {

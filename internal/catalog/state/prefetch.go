@@ -66,7 +66,8 @@ func (m *Machine) prefetchCommand(command []byte) {
 // adjustPrefetch enables the prefetch for a state that has outgrown the write buffer. For a smaller one, it costs more
 // CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {
-	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.storage.bufferSize/2))
+	m.storedSize.Store(m.db.Metrics().Total().TablesSize)
+	m.prefetcher.isEnabled.Store(m.GetStoredSize() > int64(m.storage.bufferSize/2))
 }
 
 // prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each

@@ -61,8 +61,9 @@ type Config struct {
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes, except while a member is absent or catches up.
 	MaxLogSize int
-	// CatchUpLogSize is how many more bytes are kept for a member that lags, so that it needs no snapshot.
-	CatchUpLogSize int
+	// GetCatchUpLogSize returns how many more bytes are kept for a member that lags, so that it needs no snapshot. It
+	// must not block. If it is nil, none are.
+	GetCatchUpLogSize func() int
 	// MaxMessageSize bounds the bytes of entries in a Raft message that has more than one.
 	MaxMessageSize uint64
 	// RejoinTimeout is how long a recovery waits for all replicas before it also asks for a new Raft ID.

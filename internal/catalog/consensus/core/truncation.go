@@ -111,16 +111,16 @@ func (t *truncation) findRetainedIndex() uint64 {
 }
 
 // findLaggingIndex returns the lowest applied index among the other members that can catch up from at most
-// Config.CatchUpLogSize more bytes of this log. Followers keep those entries too, because the absent member is often
-// the last leader.
+// Config.GetCatchUpLogSize more bytes of this log. Followers keep those entries too, because the absent member is
+// often the last leader.
 func (t *truncation) findLaggingIndex() uint64 {
 	n := t.engine
 	laggingIndex := uint64(math.MaxUint64)
-	if n.monitor.isDiskFull {
+	if n.monitor.isDiskFull || n.config.GetCatchUpLogSize == nil {
 		return laggingIndex
 	}
 	var lowestIndex uint64
-	remainingSize := n.config.CatchUpLogSize
+	remainingSize := n.config.GetCatchUpLogSize()
 	for _, earlier := range slices.Backward(t.checkpoints[:len(t.checkpoints)-1]) {
 		if remainingSize -= earlier.size; remainingSize < 0 {
 			lowestIndex = earlier.index

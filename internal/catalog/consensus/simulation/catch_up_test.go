@@ -9,7 +9,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 )
 
-func keepCatchUpLog(config *core.Config) { config.MaxLogSize, config.CatchUpLogSize = 64<<10, 512<<10 }
+func keepCatchUpLog(config *core.Config) {
+	config.MaxLogSize, config.GetCatchUpLogSize = 64<<10, func() int { return 512 << 10 }
+}
 
 // runForEntries runs the world until r has applied entryCount more entries.
 func (w *world) runForEntries(r *replica, entryCount uint64) {

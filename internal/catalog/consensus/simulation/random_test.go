@@ -122,7 +122,7 @@ func newFaultInjector(w *world) *faultInjector {
 		voteDelayRate: pickValue(w, 0, 0.6), observe: f.observePacket,
 	}
 	w.template.MaxLogSize, w.template.MaxMessageSize = pickValue(w, 1<<9, 1<<12, 1<<20), pickValue[uint64](w, 1, 1<<20)
-	w.template.CatchUpLogSize = 8 * w.template.MaxLogSize
+	w.template.GetCatchUpLogSize = func() int { return 8 * w.template.MaxLogSize }
 	w.template.RejoinTimeout = pickValue(w, 0, 300*time.Millisecond, 3*time.Second)
 	return f
 }
