@@ -45,7 +45,7 @@ const (
 
 // NewContentKey stands for the entries, the attributes and the name of a directory, without the attributes of its
 // subdirectories.
-func NewContentKey(directory uint64) uint64 { return directory<<keyKindBitCount | contentKeyKind }
+func NewContentKey(directory uint64) uint64 { return directory<<keyKindBitCount + contentKeyKind }
 
 // DecodeContentKey is the inverse of NewContentKey and NewOwnedKey. ok is false for a key of another kind.
 func DecodeContentKey(key uint64) (directory uint64, ok bool) {
@@ -53,19 +53,19 @@ func DecodeContentKey(key uint64) (directory uint64, ok bool) {
 }
 
 // NewOwnedKey is NewContentKey for the copy of one mount, the owner. Its own commits do not revoke it.
-func NewOwnedKey(directory uint64) uint64 { return directory<<keyKindBitCount | ownedKeyKind }
+func NewOwnedKey(directory uint64) uint64 { return directory<<keyKindBitCount + ownedKeyKind }
 
 // IsOwnedKey reports whether key is a result of NewOwnedKey.
 func IsOwnedKey(key uint64) bool { return key&(1<<keyKindBitCount-1) == ownedKeyKind }
 
 // NewLocationKey stands for the parent and the name of a directory, on which the paths and grants below it depend.
-func NewLocationKey(directory uint64) uint64 { return directory<<keyKindBitCount | locationKeyKind }
+func NewLocationKey(directory uint64) uint64 { return directory<<keyKindBitCount + locationKeyKind }
 
 // NewUserKey stands for a user's credentials and grants. A collision only causes additional invalidations.
 func NewUserKey(name string) uint64 {
 	hash := fnv.New64a()
 	hash.Write([]byte(name))
-	return hash.Sum64()<<keyKindBitCount | userKeyKind
+	return hash.Sum64()<<keyKindBitCount + userKeyKind
 }
 
 // GetKeyOwner returns the owner for which the request subscribes to key, or 0.
