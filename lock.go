@@ -160,7 +160,7 @@ func (l *Lock) Release(ctx context.Context, bytes Range) error {
 }
 
 // Close releases the whole file. It is idempotent.
-func (l *Lock) Close() error { return l.Release(context.Background(), Range{}) }
+func (l *Lock) Close() error { return l.owner.ReleaseAll() }
 
 // RequireLocks makes Commit fail with ErrLockLost unless the exclusive ranges that locks hold now are still held when
 // the catalog applies the commit. Each of locks must hold a range. A call replaces the previous one. After

@@ -3,10 +3,12 @@ package cowstore_test
 import (
 	"io/fs"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -30,6 +32,23 @@ func TestContendedMergeRequiresItsUnlockedNames(t *testing.T) {
 		require.NoError(t, getError(other.TryLockName(t.Context(), directory.Inode, "name", cowstore.LockExclusive)))
 		require.ErrorIs(t, getError(refused.Commit(t.Context())), cowstore.ErrLocked)
 		client.RequireContent("/a", patchB, patchA, patchB, original[3*blockSize:])
+	})
+}
+
+func TestReleaseOfANameEndsWithItsClient(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		directory := client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Mkdir("/d") })
+		lock, err := client.TryLockName(t.Context(), directory.Inode, "name", cowstore.LockShared)
+		require.NoError(t, err)
+		client.Link.SetInterceptor(protocol.SetLocks.Descriptor, clienttest.RefuseRequest)
+		result := make(chan error, 1)
+		go func() { result <- lock.Close() }()
+		synctest.Wait()
+		require.Empty(t, result)
+		require.NoError(t, client.Close())
+		synctest.Wait()
+		require.Len(t, result, 1)
+		require.NoError(t, <-result)
 	})
 }
 

@@ -41,9 +41,9 @@ aim is met without, and a render reads few of a tree's files. Cold means a new m
 
 ## 2,000 clients
 
-Ten walks of the shot cost the catalog 586 ms of CPU time each, on a busy machine and including its idle work. 2,000 nodes would have repeated the same 10,000 rows
-for minutes. A replica now keeps each subtree's copies, by snapshot, for every user who may read all of it. In a load of 200 clients each then cost the catalog 18 ms and the proxies 15.
-The two figures have different methods: the first method gave 298 and 425 ms afterwards, mostly idle work during its slow serial walks, so **the gain of the cache alone is not measured.**
+Each client made the catalog read the same 10,000 rows, so 2,000 nodes would have cost it 20 CPU minutes. A replica now keeps each subtree's copies, by snapshot, for every user
+who may read all of it. With 100 clients of `scripts/snapshot-readers`, in three alternating runs after a restart on a heavily loaded machine, the catalog's CPU time
+for each client fell from 587 to 628 ms to **22 to 26 ms.** A first measurement with serial `find` showed almost no gain, because it mostly counted the catalog's idle work.
 A cache in the proxies would also save the catalog's bytes, but needs each user's grants there.
 
 `scripts/snapshot-readers` walked the shot with 2,000 clients, on 12 cores of that VM, beside `studio` at 200 publishes and 1,320 reads a second:

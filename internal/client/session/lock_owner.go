@@ -183,6 +183,14 @@ func (o *LockOwner) ReleaseRange(ctx context.Context, start, end uint64) error {
 	return nil
 }
 
+// ReleaseAll is ReleaseRange of the whole file. It returns nil once the session is closed, which ends the lease.
+func (o *LockOwner) ReleaseAll() error {
+	if err := o.ReleaseRange(o.session.ctx, 0, lockrange.MaxEnd); o.session.ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
 // removeRange returns the file whose ranges must be sent, or nil.
 func (o *LockOwner) removeRange(start, end uint64) (*lockedFile, error) {
 	o.session.mutex.Lock()

@@ -1,5 +1,5 @@
 # Usage: fstab.sh EXECUTABLE CONFIG ROOT DIRECTORY. Runs in a mount namespace, and changes nothing outside DIRECTORY.
-cd "$4"
+cd "$4" || exit
 # mount(8) clears PATH for its helpers, and records options below /run.
 mount --bind "$(mkdir bin && ln -s "$1" bin/cowstore && echo bin)" /usr/local/sbin
 mount -t tmpfs tmpfs /run
