@@ -15,7 +15,8 @@
 A server that is down already is not checked, so its repair can be postponed after the fact. A cluster that is full is not refused for its uploads, because its
 servers may have to stop for new disks. An idle leader pays one read of an absent row for each heartbeat or summary, and a request pings every server once.
 
-The level-2 log cannot hold a window, so the upgrade from v0.3.0 still goes node by node.
+The level-2 log cannot hold a window, so the upgrade from v0.3.0 still goes node by node. A server of v0.3.0 is never ready with a failed store, but that does not stop the loop,
+which waits only for the new release: `TestUpgradePastAFailedDiskUnderLoad`.
 
 ## Pause and limit
 
