@@ -91,12 +91,13 @@ With a disk cache, a client loaded a cold file's tree nodes one by one. It now u
 ## Tests
 
 `test/mountcache` compares each answer with the catalog's states during its call. The scenarios passed at their first run, which showed nothing until the mutants ran. Of the model's 31 mutants, 5 concern kernel timeouts, which stay 0, and two
-are one here. The other 25, and 15 for the rules that the model lacks, each fail a test. Three survived at first:
+are one here. The other 25, and 15 for the rules that the model lacks, each fail a test. Four survived at some time:
 
 | mutant | why |
 | --- | --- |
 | `subscription-without-mark` | no scenario delayed the mark's log entry. One does now |
 | `creation-ignores-mark` | a creation also changes the directory's times, so the rule is there twice. The mutant now removes both |
+| `lease-starts-at-grant` | only random schedules had caught it, until a change to the polls altered them. It has a scenario now |
 | `renewal-extends-deadline` | my mutation changed a deadline after the wait had read it |
 
 Random schedules failed for 3 of 500 seeds when owned copies were added. The harness had sent a mount's commits as the administrator, so their results had entries that the mount's user could not see. As that user, 700 seeds pass.
@@ -111,3 +112,11 @@ Most tests of the mount finish within a second of creating their files, and so n
 | OpenAFS's `fsx`, twice 10,000 operations, beside `ls -lR` on a second mount | passes, with 354 revocations |
 | 8 of `stress-ng`'s file system stressors, and six processes of random namespace calls on two mounts | pass, with 1,867 revocations. `fsstress` was not available |
 | `test/mounthistory`, all programs and faults, 100 s | 18,981 events, no violation |
+
+With the default periods, `change` and `watch` ran for 100 s with two proxies and for 100 s with none, under pauses, partitions and killed nodes: 3,540 and 4,638 events, and no violation. The second run reported a mount that
+was killed while its host was cut off, and so could not start again. A mount that ignores invalidations gives 431 stale reads in 15 s. **A proxy that confirms without waiting for its mounts was not detected** in 60 s: that needs a commit within 200 ms of a
+mount's isolation. Only the simulation covers such windows.
+
+On a busy VM, eight commits to directories that a stopped mount had cached took 200 ms, and then 4 to 12 ms each. Beside the running mount they took 7 to 21 ms, and without a mark 4 to 15.
+
+One stale answer remains by choice. A lookup checked its directory's execute bit at most every 100 ms, which a working directory notices. It now checks a cached directory each time. For a busy one that would double the requests; `Lookup` could return the parent's mode instead.

@@ -256,6 +256,20 @@ func TestLateGrantCoversNoLaterCall(t *testing.T) {
 	}
 }
 
+func TestLeaseBeginsWithItsRequest(t *testing.T) {
+	runScenario(t, func(c *cluster, m *mount) {
+		m.checkProbes()
+		c.main.Sleep(time.Second)
+		c.delayNextMessage(300*time.Millisecond, func(sent message) bool { return sent.caller == m.Name && sent.isResponse })
+		m.Go(func() { m.checkProbe(c.history.probes[0]) })
+		c.main.Sleep(promptDelay)
+		c.isolateCaller(m.Name)
+		c.changeScene()
+		c.main.Sleep(100 * time.Millisecond)
+		m.startReading(readInterval)
+	})
+}
+
 func TestConcurrentCommitsBothWait(t *testing.T) {
 	runWarmScenario(t, func(c *cluster, m *mount) {
 		c.isolateCaller(m.Name)
