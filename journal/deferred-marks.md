@@ -31,6 +31,8 @@ It was added to the model before it was built: a purge waits only in a family wi
 | the set is dropped | 1,316 leak |
 | only the complete cycle itself marks the set, and no later one with an earlier `S` | none: the model's last step is a complete cycle |
 
+The simulation ran only 24 new seeds with the rule, with 38 deferrals and no failure. Its threshold is its shard size, from 3 versions up. 10,000 seeds would take about 80 core-hours, and were not run.
+
 ## Decisions
 
 - **The leader's plan names the deferred families.** Counting versions inside a command would stall the applier, and counting in each scan must give the same answer on two replicas. A wrong deferral only keeps garbage.

@@ -169,11 +169,11 @@ func (s Settings) CheckReclamationDelay() error {
 	return s.checkDelay(s.GetCycleSpacing(), fmt.Sprintf("max(cycle_interval, grace_period / %d)", cyclesPerGracePeriod))
 }
 
-// CountSpareCycles returns how many more GC cycles deleted space may wait, and still return within 24 hours of its
-// deletion.
+// CountSpareCycles returns how many more GC cycles deleted space may wait, and still return within 24 hours of the
+// end of its retention.
 func (s Settings) CountSpareCycles() uint64 {
 	spacing := time.Duration(s.CountEpochs(s.GetCycleSpacing())+1) * s.EpochInterval
-	return uint64(max(reclamationDeadline-sweepAllowance-s.Retention-s.computeDelay(s.GetCycleSpacing()), 0) / spacing)
+	return uint64(max(reclamationDeadline-sweepAllowance-s.computeDelay(s.GetCycleSpacing()), 0) / spacing)
 }
 
 // computeDelay returns the time from the end of a version's retention to the release of a cycle that frees it.
