@@ -78,3 +78,6 @@ Under four times the load, 6,051 publishes and 37,629 reads a second were timely
   A host's steal during the fill did not predict it, so they cannot be replaced beforehand. The report now has each phase's p99 by load host; its verdicts still count every operation.
 - **A guess that was at best partly right:** most spikes coincided with marks of 130,000 to 290,000 nodes a second, so marks are now paced and spread over all hosts. The load hosts' steal peaked in the same seconds, and explains the spikes
   better. Whether the marks caused that steal, on shared machines, is unknown.
+
+**The third question,** written before run 3: with fewer packets at the leader, paced marks, and clients that leave a shedding proxy, do the limits hold for ten minutes and within 5 s of each fault? Does GC keep the space bounded
+over many cycles, is every file intact after the power loss, and at which rate does the cluster fail? The first two runs' phases were too short for any of these. It is the whole schedule on the same cluster, for about 30 minutes.
