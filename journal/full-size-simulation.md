@@ -57,3 +57,35 @@ On the last build it failed none, and the limits held after 1 s, so **in this mo
 
 380 CPU seconds and 10 GB. At first one timer closed each reader, and the runtime's `timers.adjust`, which scans a bubble's whole heap, took 14% of a run.
 With one timer for each 10 ms it takes 3%. The rest of the profile is flat. All goroutines must block before the clock advances, so a run uses only one or two cores.
+
+## Blocks, partitions and restarts
+
+The network later got TCP's backoff and timeouts, the time of handshakes, and hosts that reboot. With `-blocks`, and in two new tests, each operation also moves 512 bytes through the production block path.
+That costs about 12 CPU minutes at full size, so CI runs those two at a twentieth. The main test makes up for its new first phase by requiring the limits after 2 s instead of 3.
+
+| at full size, 33 proxies, one run each | failed | within the limits |
+| --- | --- | --- |
+| 10,000 clients start at once, without a list of proxies | 0 | from second 1 |
+| a follower is silent | 0 | throughout |
+| a tenth of the servers and proxies is silent for 7 s, with blocks | 0 | from second 1, and throughout its return |
+| every node is without power for 7 s, with blocks | 96,400 reads that their client did not start; no publish | from 6 s after the restart. One or two clients were still stuck 5 s later, for an unknown reason |
+
+What reaches the five replicas each second, with the timers of the runs on VMs:
+
+| requests | no load | the target's load | grows with |
+| --- | --- | --- | --- |
+| `Lookup`; `Commit` | 0 | 46,200; 6,000 | the load |
+| `RenewLease` | 1,000 | 1,000 | clients, over a `lease_ttl` of 30 s |
+| `Watch`, at followers | 390 | 430 | servers. Real ones have a second watch, and made 910 |
+| `SendKeepaliveSummary`; `AwaitCredits` | 132; 67 | 132; 79 | proxies |
+| `SendServerHeartbeat` | under 20 | up to 200, and 400 to 540 at a start or a rack's loss | nothing above 100 servers |
+| `GetWritablePartitions` | 0 | 0, and 313 in the 5 s after a rack's loss | clients whose put has failed |
+| routes, settings, GC polls | under 20 | under 20 | |
+
+**Nothing more was pushed.** Settings and writable partitions already come with each renewal, and routes with each walk, so a push would remove under 1% of the requests. Renewals must reach the log, and now
+[share packets](packet-budget.md). The servers' watches stay at followers because they must not trust a proxy with revocations. On VMs, the servers also sent 120 `ListClosedTransactions` and 80 `ListRevocations` a second, which this model lacks.
+
+| failure of the test itself | cause |
+| --- | --- |
+| After a power loss, 1.7% of the clients never recovered | The model had no timeout for a handshake whose *response* was lost |
+| Every start timed out, after an unrelated change | With 3 partitions for each store, those of a growing cluster counted as enough, and whether it left its bootstrap depended on the order of registration |

@@ -38,7 +38,7 @@ The stalls are invented: the runs on VMs recorded only means.
 - A follower never looked as fast as the leader, whose read has one round trip less, so reads would have stayed at a newly elected leader.
 - At full size a read takes 12 to 20 ms, so some read was always 10 ms late, and the proxies sent 1,400 probes a second. A probe that was about as fast as the current replica now counts for 2 s,
   and the current replica's own reads replace its probes. The test above then has 12 probes instead of 21.
-- The return from the leader had the same backoff as that to the assigned follower, of up to 16 s. With one replica away at full size, the leader served 4,000 to 9,000 lookups a second. It is now left after 250 ms.
+- The return from the leader had the same backoff as that to the assigned follower, of up to 16 s. With one replica away at full size, the leader served 4,000 to 9,000 lookups a second. It is now left after 250 ms. With only two followers that has a cost: the stalls above then give a p99 of 44 ms, and 6% of the reads are repeated.
 
 ## At full size
 
