@@ -4,3 +4,6 @@ Status: open
 
 [The catalog's third run on many machines](../catalog-alone.md) showed it, and that entry lists what stands in the way. No operation failed after a change of leader.
 It has no script, because it needs hosts of unequal speed at the full rate.
+
+**With blocks, in the second full-size run,** the p99 was back at its usual level 3 s after a killed or a paused leader. That level, 70 to 170 ms for reads, is itself around the limit, and a returning replica raised it to 500 ms for 10 s.
+After four times the load, reads needed 12 s and publishes 22 s; after a power loss, reads needed 53 s, and publishes had not recovered after 62 s. [Draining a backlog](../draining-a-backlog.md) has the cause.

@@ -1,6 +1,6 @@
 # recorded-39: Under overload from 2,000 clients, most reads can fail
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model: Overload from 2,000 clients leaves 12 of 67 reads/s (hard disks), or 7 of 12,409 (flash, before a load generator fix); slow gets on the servers are unexplained. O11, E33; overload.md:67. [limit added after a failure]
 
@@ -15,3 +15,7 @@ On real processes it needs saturated cores, and the runs above differ eightfold,
 
 **With [one retry policy](../retry-policy.md) and proxies** it is less severe, and still open. 2,000 clients offered 900 publishes/s with `--timeout 3s` to six block servers on 6 cores of a busy VM.
 In three alternating runs, 2,453, 2,279 and 2,168 of 6,000 reads/s were in time, against 1,805, 1,778 and 1,243 in v0.3.0. A closed loop serves about 4,400 there.
+
+**Fixed** by [admission at a saturated proxy](../proxy-congestion.md), the [limit on late requests](../draining-a-backlog.md) and the [block path's changes](../block-path-overload.md). At full size, 10,000 clients offered four
+times the target's load, and 64,400 reads a second were served, 37,600 of them within 100 ms. That is 94% of the nominal rate, where the first report had 18%. The excess still fails, as it must.
+The runs on six servers above were not repeated. `TestSaturatedProxyKeepsAdmittedOperationsFast` is the regression test.

@@ -1,6 +1,6 @@
 # recorded-68: With 10,000 clients, a paused follower and a killed leader failed calls
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model: A follower paused for 5 s caused 3,526 failures; a leader kill failed 3% of calls (fix untested at scale). O3, C5; many-clients.md:43,75.
 
@@ -22,3 +22,6 @@ and the leader killed at about 33 s.
 **No script.** It did not show on one machine at any rate that the machine could serve.
 
 With proxies, a killed and a paused leader failed no call at the full rate, in [two runs on many machines](../catalog-alone.md). They paused no follower.
+
+**Fixed.** With blocks at full size, a killed and a paused leader failed none of 3.7 million operations. A silent *follower* at the full rate was tried only in simulation (`-fault cut-off-follower`), where no operation failed
+or missed its limit. `TestReadsLeaveAFaultyFollowerAndReturn` is the regression test: its slowest read took 422 ms before [the new routing](../read-routing.md), and takes under 80 ms.

@@ -14,3 +14,5 @@ The lead, a model, repeated both on a shared 32-core VM, with the product code o
 Both include faults that stop every node. CPU starvation remains the probable cause of the earlier runs, and is unproven: they were not replayed on their commits.
 
 **No script.** It did not recur on one machine, in runs of 3 and 12 minutes, so no trigger is known.
+
+At full size, [a flood of direct clients](../fallback-to-replicas.md) caused such a loss, and is fixed. Nothing shows that it was the cause here, and neither run was repeated.
