@@ -240,7 +240,10 @@ func (t *Transaction) completeConflict(ctx context.Context, index int, current V
 
 func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitResult, error) {
 	encoded, err := t.flushOperations(ctx)
-	nodes := t.exportTreeNodes(ctx, encoded)
+	var nodes []*protocol.TreeNode
+	if err == nil {
+		nodes = t.exportTreeNodes(ctx, encoded)
+	}
 	if t.stopExtendingTurns(); err != nil {
 		return nil, err
 	}
