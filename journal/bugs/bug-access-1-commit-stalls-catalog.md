@@ -21,5 +21,6 @@ Cost: the leader executes large commits twice, the first time outside the apply 
 pipelined.
 Each process that leads scans the entries once, which takes minutes for 100 million (estimated).
 
-**At feature level 3,** apply charges those reads itself (`TestAttributesThatArriveBeforeTheLogEntryCountAgainstACommit`). The lock and the scan are gone, and the first execution
-remains only for level 2. So until `upgrade finalize`, a concurrent rename can again put a costly entry under a commit that has passed.
+**At feature level 3,** apply charges those reads itself (`TestAttributesThatArriveBeforeTheLogEntryCountAgainstACommit`). The first execution, the lock and the scan
+remain only for level 2, whose log entries must keep their effect. The lock was once deleted there too, which reopened the race until `upgrade finalize`. Locking every large commit would
+need no scan, but would end their pipelining for the whole of an upgrade.

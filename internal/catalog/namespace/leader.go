@@ -20,6 +20,10 @@ func (s *Service) RunLeader(ctx context.Context) {
 		return nil
 	})
 	group.Go(func() error {
+		s.logFailure(ctx, "search for entries with many attributes", s.searchCostlyRows(ctx))
+		return nil
+	})
+	group.Go(func() error {
 		s.runIndexer(ctx)
 		return nil
 	})

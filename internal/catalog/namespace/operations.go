@@ -53,6 +53,9 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	})
 	path := target.String()
 	e.budget.chargeEntry(path, target.file)
+	if len(target.file.ExtendedAttributes) > maxCheapAttributeCount {
+		e.tx.MarkCostlyRow()
+	}
 	return summarizeFile(path, target.file), e.budget.checkLimits()
 }
 

@@ -1,10 +1,12 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,8 +48,74 @@ func TestAttributesThatArriveBeforeTheLogEntryCountAgainstACommit(t *testing.T) 
 		slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
 }
 
+func TestNoCommitOvertakesAScreenedOneBesideCostlyEntries(t *testing.T) {
+	requireNoOvertaking(t, newManyAttributes("/other"), withForce(newRename("/other", "/source")))
+	requireNoOvertaking(t, newRemove("/other", false), newManyAttributes("/source"))
+}
+
+func requireNoOvertaking(t *testing.T, earlier, concurrent *protocol.Operation) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFixtureAtLevel(t, feature.Level2).newClient("alice")
+		require.NoError(t, c.searchCostlyRows(t.Context()))
+		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newCreate("/other", 1), earlier)
+		request, result := c.newCommit(concurrent), make(chan error, 1)
+		c.log.beforePropose = func([]byte) error {
+			c.log.beforePropose = nil
+			go func() {
+				_, err := c.Commit(c.ctx, request)
+				result <- err
+			}()
+			synctest.Wait()
+			require.Empty(t, result)
+			return nil
+		}
+		c.requireCommit(slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
+		require.NoError(t, <-result)
+	})
+}
+
+func TestCostlyEntriesOfAnInstalledStateAreFound(t *testing.T) {
+	source, target := newFixtureAtLevel(t, feature.Level2).newClient("alice"), newFixtureAtLevel(t, feature.Level2)
+	for index, operation := range []*protocol.Operation{
+		newCreate("/file", 1), newManyAttributes("/file"), newRemove("/file", false),
+	} {
+		source.requireCommit(operation)
+		_, _, content := source.machine.OpenSnapshot()
+		require.NoError(t, errors.Join(target.machine.StageSnapshot(content), content.Close()))
+		require.NoError(t, target.machine.InstallSnapshot())
+		require.True(t, target.options.Database.MayHaveCostlyRows())
+		require.NoError(t, target.searchCostlyRows(t.Context()))
+		require.Equal(t, index > 0, target.options.Database.MayHaveCostlyRows())
+	}
+}
+
+func TestAttributesOfDeletedAndIndirectSourcesCountAgainstACommit(t *testing.T) {
+	for _, level := range []feature.Level{feature.Level2, feature.Level3} {
+		for _, name := range []string{"deleted source", "deleted parent", "inode path"} {
+			t.Run(fmt.Sprint(name, " at level ", level), func(t *testing.T) {
+				c := newFixtureAtLevel(t, level).newClient("alice")
+				directory := c.requireCommit(newMakeDirectory("/d"))
+				source := c.requireCommit(newCreate("/target", 1), newCreate("/d/source", 1))
+				clone := withForce(newClone("/d/source", "/target", source.Version))
+				switch name {
+				case "deleted source":
+					c.requireCommit(newManyAttributes("/d/source"), newRemove("/d/source", false))
+				case "deleted parent":
+					c.requireCommit(newManyAttributes("/d"), newRemove("/d", true))
+				case "inode path":
+					c.requireCommit(newManyAttributes("/d/source"))
+					clone = withForce(newClone(limits.JoinInodePath(directory.Inode, "source"), "/target", 0))
+				}
+				c.requireCommit(clone)
+				c.requireRefusal(errcode.LimitExceeded, slices.Repeat([]*protocol.Operation{clone}, 110)...)
+			})
+		}
+	}
+}
+
 func TestScreenedCommitKeepsItsInodePaths(t *testing.T) {
 	c := newFixtureAtLevel(t, feature.Level2).newClient("alice")
+	require.NoError(t, c.searchCostlyRows(t.Context()))
 	directory := c.requireCommit(newMakeDirectory("/before"))
 	var operations []*protocol.Operation
 	for index := range maxUnscreenedOperationCount + 1 {

@@ -65,6 +65,11 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 		}
 	}
 	if refusal == nil {
+		unlock, err := s.lockForScreening(ctx, command.Request)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
 		if refusal, err = s.screenCommit(ctx, command); err != nil {
 			return nil, err
 		}

@@ -23,7 +23,10 @@ type Database struct {
 	log     Log
 	// hasSupportedLevel saves reading a level that can no longer change.
 	hasSupportedLevel atomic.Bool
+	proposalLock      sharedLock
 	batcher           commandBatcher
+	// searchedInstallation is 1 plus the installationCount at the last search that found no costly row.
+	searchedInstallation atomic.Uint64
 	// handleDecline is nil until SetDeclineHandler is called.
 	handleDecline func(ctx context.Context, keys []uint64) error
 }

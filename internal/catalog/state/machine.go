@@ -70,6 +70,8 @@ type Machine struct {
 	// copyMutex orders the changes of copyIndex and of its file.
 	copyMutex sync.Mutex
 	copyIndex atomic.Uint64
+	// installationCount counts the calls of InstallSnapshot that may have changed the state.
+	installationCount atomic.Uint64
 }
 
 // Open opens or creates the state in options.Directory.

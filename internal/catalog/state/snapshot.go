@@ -93,6 +93,7 @@ func (m *Machine) InstallSnapshot() error {
 	m.tx.recentEvents.resetEvents(math.MaxUint64)
 	defer m.discardEvents()
 	defer m.adjustPrefetch()
+	defer m.installationCount.Add(1)
 	return m.installCopy(func() error { return m.ingestFiles(paths) })
 }
 

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
@@ -20,8 +21,9 @@ type Tx struct {
 	// speculation is nil unless the command has no log entry yet. storage.writerMutex guards it.
 	speculation *speculation
 	// encoded is reused for the value of each write.
-	encoded      []byte
-	recentEvents recentEvents
+	encoded       []byte
+	hasCostlyRows atomic.Bool
+	recentEvents  recentEvents
 }
 
 // undoRecord has either a write, or the change of one reference count.
