@@ -2,9 +2,11 @@ package access_test
 
 import (
 	"errors"
+	"math"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -59,8 +61,6 @@ var methodsByCallers = map[string]string{
 		SubscribeCache RenewProxyCache`,
 }
 
-const methodIDCount = 512
-
 var decodeErrorPattern = regexp.MustCompile(`decode (\w+) request`)
 
 // callUndecodable sends a request that passes the access checks at most, and then fails to decode.
@@ -87,11 +87,11 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 	cluster := clustertest.Start(t, options)
 	cluster.MustRun(t, "proxy", "remove", "proxy-2")
 	cluster.MustRun(t, "server", "remove", "block-server-4")
-	var addresses []string
+	admin, methodIDsByAddress := openUser(t, cluster.AdminConfigPath()), map[string][]uint16{}
 	removed, removedProxy := openNode(t, cluster, "block-server-4", ""), openNode(t, cluster, "proxy-2", rpc.KindProxy)
 	for _, node := range listNodes(t, cluster) {
 		if strings.HasPrefix(node.Name, "catalog-") || node.Name == "block-server-1" {
-			addresses = append(addresses, node.Address)
+			methodIDsByAddress[node.Address] = admin.listServedMethodIDs(node.Address)
 			waitForRemoval(removed, node.Address)
 		}
 	}
@@ -101,7 +101,7 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 			expected[method] = roles
 		}
 	}
-	artist, admin := addUser(t, cluster, "artist", "/show"), openUser(t, cluster.AdminConfigPath())
+	artist := addUser(t, cluster, "artist", "/show")
 	roles := []string{"user", "admin", "catalog", "block-server", "removed", "unlisted", "proxy", "removed-proxy"}
 	for _, kinds := range []struct{ catalog, blockServer rpc.NodeKind }{{rpc.KindCatalog, rpc.KindBlockServer}, {}} {
 		actual := map[string]string{}
@@ -112,7 +112,7 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 			// A proxy gains nothing from the name of another node.
 			openNode(t, cluster, "catalog-1", rpc.KindProxy), removedProxy,
 		} {
-			for method := range caller.listPermittedMethods(addresses, roles[index] == "unlisted") {
+			for method := range caller.listPermittedMethods(methodIDsByAddress, roles[index] == "unlisted") {
 				actual[method] = strings.TrimSpace(actual[method] + " " + roles[index])
 			}
 		}
@@ -129,11 +129,32 @@ func waitForRemoval(removed *user, address string) {
 	}, func() any { return err })
 }
 
+// listServedMethodIDs tries every ID that the wire format has.
+func (u *user) listServedMethodIDs(address string) (methodIDs []uint16) {
+	const workerCount = 32
+	var isServed [math.MaxUint16 + 1]bool
+	var workers sync.WaitGroup
+	for worker := range workerCount {
+		workers.Go(func() {
+			for id := worker; id < len(isServed); id += workerCount {
+				isServed[id] = errcode.Classify(u.callUndecodable(address, uint16(id))) != errcode.UnsupportedVersion
+			}
+		})
+	}
+	workers.Wait()
+	for id := range isServed {
+		if isServed[id] {
+			methodIDs = append(methodIDs, uint16(id))
+		}
+	}
+	return methodIDs
+}
+
 // listPermittedMethods also requires that each refusal is final, unless mayBeRetryable.
-func (u *user) listPermittedMethods(addresses []string, mayBeRetryable bool) map[string]bool {
+func (u *user) listPermittedMethods(methodIDsByAddress map[string][]uint16, mayBeRetryable bool) map[string]bool {
 	methods := map[string]bool{}
-	for _, address := range addresses {
-		for id := range uint16(methodIDCount) {
+	for address, methodIDs := range methodIDsByAddress {
+		for _, id := range methodIDs {
 			err := u.callUndecodable(address, id)
 			require.Error(u.t, err)
 			if match := decodeErrorPattern.FindStringSubmatch(err.Error()); match != nil {
