@@ -27,8 +27,22 @@ whose files are over half of the archive loses only their own records.
 
 `bench commit` gave 13.8 bytes a record at gzip's fastest level, which is used, and 12.4 at its default. So 30 days would take 11 GB. Its paths are short and similar; the limit of 32 GiB allows 44 bytes. `audit --json` read 103,255 records in 2.0 s, on a shared 32-core VM.
 
+## Backups and replacements
+
+The first version lost records in three of an operator's procedures, where v0.3.0 lost none.
+
+| procedure | loss | fix |
+| --- | --- | --- |
+| a restore | everything that the state had dropped | a backup starts with the archived records |
+| empty disks, one after another | `/readyz` passed before the first copy, a second after the start | it waits for the copy, once in each process, so that a running replica's lag does not flap it |
+| `catalog add` and `remove` in turn | nothing waited for the copy | `remove` is retried while over half of the remaining voters lack what some voter has. A silent replica stays removable |
+
+Separate files beside a backup were the alternative, and would be written only once. But a download and an encrypted copy are single files. The whole archive in each full backup would be up to 32 GiB an hour,
+so a backup has the 2^25 records that v0.3.0's had, and an increment only the new ones. They are counted in files, because sequences jump at a restore.
+They are read as records, not copied as files, so a writer whose archive is incomplete or damaged uses its peers'. An unreadable archive does not fail the backup, which would stop garbage collection.
+
 ## Not built
 
-- `catalog remove` does not ask whether the other replicas have the archive. `status` warns with `audit_archive_incomplete`, but replacing all replicas faster than they copy it loses the old records.
-  The copy of a full archive was not timed.
+- A restore drops the records before the newest 2^25.
+- A backup that lacks records says so only in its writer's log. Neither the export nor the copy of a full archive was timed.
 - A damaged file is read from a peer, but not replaced.

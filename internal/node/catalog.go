@@ -64,6 +64,10 @@ func RemoveCatalogData(node config.Catalog) error {
 		os.RemoveAll(filepath.Join(node.DataDirectory, logDirectoryName)))
 }
 
+func getArchiveDirectory(node config.Catalog) string {
+	return filepath.Join(node.DataDirectory, auditArchiveDirectoryName)
+}
+
 // bootstrapLog creates a log that starts after the state of machine.
 func bootstrapLog(node config.Catalog, machine *state.Machine, witnesses ...*consensuspb.Witness) error {
 	var members []consensus.Member
@@ -165,8 +169,8 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	auditForwarder := server.Audit.NewForwarder(
 		filepath.Join(node.DataDirectory, auditQueueFileName), catalog, caller, replica.ListOtherVoters)
 	auditArchiver := server.Audit.NewArchiver(audit.ArchiverOptions{
-		Directory: filepath.Join(node.DataDirectory, auditArchiveDirectoryName),
-		Caller:    caller, ListOtherVoters: replica.ListOtherVoters,
+		Name: node.Name, Directory: getArchiveDirectory(node),
+		Caller: caller, ListOtherVoters: replica.ListOtherVoters,
 		GetRetention: func(reader state.Reader) time.Duration { return namespace.GetSettings(reader).Retention },
 	})
 	var mux rpc.Mux

@@ -48,7 +48,7 @@ func RestoreCatalog(
 	}
 	if err != nil {
 		for _, replica := range replicas {
-			err = errors.Join(err, RemoveCatalogData(replica))
+			err = errors.Join(err, RemoveCatalogData(replica), os.RemoveAll(getArchiveDirectory(replica)))
 		}
 	}
 	return result, err
@@ -103,7 +103,7 @@ func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, 
 	defer file.Close()
 	content, err := backup.DecryptIfCopy(file, auth.KeyPair{Certificate: node.CA, Key: node.CAKey})
 	if err == nil {
-		r.Header, err = backup.Load(machine, content, filepath.Dir(path), node.ClusterID,
+		r.Header, err = backup.Load(machine, content, filepath.Dir(path), getArchiveDirectory(node), node.ClusterID,
 			cmp.Or(r.Survey, &backup.Survey{}).TermStarts)
 	}
 	if err != nil {

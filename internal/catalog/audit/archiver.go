@@ -27,6 +27,8 @@ const (
 
 // ArchiverOptions are the inputs of an Archiver.
 type ArchiverOptions struct {
+	// Name is that of this replica.
+	Name            string
 	Directory       string
 	Caller          rpc.Caller
 	ListOtherVoters func() []*protocol.CatalogReplica
@@ -44,6 +46,10 @@ type Archiver struct {
 	loadArchive func() error
 	// laggingReplicas is nil unless this replica leads.
 	laggingReplicas atomic.Pointer[[]string]
+	// searchedEnd is a sequence below which neither the state nor a voter has a record to append.
+	searchedEnd atomic.Uint64
+	// isCopied is set once CheckArchiveCopied has passed.
+	isCopied atomic.Bool
 }
 
 // NewArchiver makes s use an archive. It precedes RegisterHandlers.
@@ -88,8 +94,11 @@ func (a *Archiver) archiveSegment(ctx context.Context) (hasAdvanced bool, _ erro
 		return false, err
 	}
 	records, err := a.collectSegment(ctx, a.archive.getEnd(), completeEnd)
-	if err != nil || len(records) == 0 {
+	if err != nil {
 		return false, err
+	} else if len(records) == 0 {
+		a.searchedEnd.Store(completeEnd)
+		return false, nil
 	}
 	err = a.archive.appendSegment(records)
 	for hasShrunk := true; hasShrunk && err == nil; {
@@ -102,14 +111,14 @@ func (a *Archiver) archiveSegment(ctx context.Context) (hasAdvanced bool, _ erro
 func (a *Archiver) collectSegment(ctx context.Context, first, end uint64) (records []*protocol.AuditRecord, _ error) {
 	for first < end {
 		var page []*protocol.AuditRecord
-		var isArchived bool
+		var releasedEnd uint64
 		err := a.service.database.ReadLocal(func(reader state.Reader) error {
-			page, isArchived = a.service.scanUserPage(reader, first, end), first < archivedEnd.Get(reader)
+			page, releasedEnd = a.service.scanUserPage(reader, first, end), archivedEnd.Get(reader)
 			return nil
 		})
-		if err == nil && isArchived {
+		if err == nil && first < releasedEnd {
 			var archived []*protocol.AuditRecord
-			if archived, err = a.fetchPage(ctx, first, segmentLength); len(archived) > 0 {
+			if archived, err = a.fetchPage(ctx, first, releasedEnd, segmentLength); len(archived) > 0 {
 				page = archived
 			}
 		}
@@ -148,13 +157,13 @@ func (a *Archiver) readArchive(
 	return protocol.ReadAuditArchive.Call(ctx, a.Caller, voter.Address, request)
 }
 
-// fetchPage returns up to maxCount of the oldest archived records from first on. It returns none only if every voter
-// lacks them, as after a restore to new directories.
-func (a *Archiver) fetchPage(ctx context.Context, first uint64, maxCount uint32) ([]*protocol.AuditRecord, error) {
+// fetchPage returns up to maxCount of the oldest archived records from first on. It returns none only if there are
+// none below end, or if every voter has lost them.
+func (a *Archiver) fetchPage(ctx context.Context, first, end uint64, maxCount uint32) ([]*protocol.AuditRecord, error) {
 	var firstError error
 	for _, voter := range a.listVoters() {
 		page, err := a.readArchive(ctx, voter, &protocol.ReadAuditArchiveRequest{FirstSequence: first, MaxCount: maxCount})
-		if err == nil && len(page.Records) > 0 {
+		if err == nil && (len(page.Records) > 0 || page.EndSequence >= end) {
 			return page.Records, nil
 		}
 		firstError = cmp.Or(firstError, err)

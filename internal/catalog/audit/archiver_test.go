@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"slices"
@@ -47,12 +48,18 @@ func newReplicaGroup(t *testing.T, level feature.Level) *replicaGroup {
 func (g *replicaGroup) startReplica(index int, directory string) {
 	service, mux := NewService(sched.System, g.database, scanNoRecords), &rpc.Mux{}
 	service.NewArchiver(ArchiverOptions{
-		Directory: directory, Caller: g.network.NewCaller(rpc.Peer{Name: "catalog", Role: rpc.RoleServer}),
-		ListOtherVoters: func() []*protocol.CatalogReplica {
-			return []*protocol.CatalogReplica{{Address: fmt.Sprint((index + 1) % 3)}, {Address: fmt.Sprint((index + 2) % 3)}}
+		Name: fmt.Sprint("catalog-", index), Directory: directory,
+		Caller: g.network.NewCaller(rpc.Peer{Name: "catalog", Role: rpc.RoleServer}),
+		ListOtherVoters: func() (voters []*protocol.CatalogReplica) {
+			for _, other := range []int{(index + 1) % 3, (index + 2) % 3} {
+				voters = append(voters, &protocol.CatalogReplica{Name: fmt.Sprint("catalog-", other), Address: fmt.Sprint(other)})
+			}
+			return voters
 		},
 		GetRetention: func(state.Reader) time.Duration { return 0 },
 	})
+	rpc.Handle(mux, protocol.RemoveCatalogReplica,
+		func(context.Context, *protocol.CatalogReplicaRequest) (*protocol.Empty, error) { return nil, nil })
 	service.RegisterHandlers(mux)
 	g.network.Attach(fmt.Sprint(index), mux)
 	g.replicas[index] = service
@@ -128,7 +135,7 @@ func TestArchiveThatLacksManyRecordsRaisesAnAlert(t *testing.T) {
 		g.replicas[0].ReportStatus(&status)
 		return status.Alerts
 	}
-	require.Equal(t, "the audit archive lacks over 1048576 records on the leader", listAlerts(1, 2)[0].Message)
+	require.Equal(t, "the audit archive lacks over 1048576 records on catalog-0", listAlerts(1, 2)[0].Message)
 	require.Empty(t, listAlerts(0))
 }
 

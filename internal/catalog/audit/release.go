@@ -39,8 +39,8 @@ func (a *Archiver) releaseRecords(ctx context.Context) error {
 	return err
 }
 
-// findMajorityEnd returns the sequence that a majority of the archives has reached. It updates laggingReplicas.
-func (a *Archiver) findMajorityEnd(ctx context.Context, newest uint64) uint64 {
+// pollVoters returns listVoters, and for each a page without records, or nil if it does not answer.
+func (a *Archiver) pollVoters(ctx context.Context) ([]*protocol.CatalogReplica, []*protocol.AuditArchivePage) {
 	voters := a.listVoters()
 	pages, reads := make([]*protocol.AuditArchivePage, len(voters)), sched.NewGroup(a.service.scheduler, 0)
 	for index, voter := range voters {
@@ -50,12 +50,18 @@ func (a *Archiver) findMajorityEnd(ctx context.Context, newest uint64) uint64 {
 		})
 	}
 	_ = reads.Wait() // A replica that does not answer has an alert of its own.
+	return voters, pages
+}
+
+// findMajorityEnd returns the sequence that a majority of the archives has reached. It updates laggingReplicas.
+func (a *Archiver) findMajorityEnd(ctx context.Context, newest uint64) uint64 {
+	voters, pages := a.pollVoters(ctx)
 	var ends []uint64
 	var lagging []string
 	for index, page := range pages {
 		ends = append(ends, page.GetEndSequence())
 		if page != nil && newest%block.RevisionStride > maxArchiveLag && page.EndSequence+maxArchiveLag < newest {
-			lagging = append(lagging, cmp.Or(voters[index].GetName(), "the leader"))
+			lagging = append(lagging, a.getName(voters[index]))
 		}
 	}
 	a.laggingReplicas.Store(&lagging)

@@ -42,6 +42,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	}
 	if s.archiver != nil {
 		rpc.Handle(mux, protocol.ReadAuditArchive, s.archiver.serveArchive)
+		mux.Wrap(s.archiver.guardRemoval)
 	}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		if !isAudited(method) {
@@ -117,15 +118,16 @@ func (s *Service) listRecords(
 func (s *Service) fetchPage(
 	ctx context.Context, request *protocol.ListAuditRecordsRequest,
 ) (page *protocol.AuditPage, err error) {
-	var firstArchived uint64
+	var firstArchived, releasedEnd uint64
 	err = s.database.Read(ctx, func(reader state.Reader) error {
 		page, firstArchived = s.readPage(reader, request)
+		releasedEnd = archivedEnd.Get(reader)
 		return nil
 	})
 	if err != nil || firstArchived == 0 || s.archiver == nil {
 		return page, err
 	}
-	archived, err := s.archiver.fetchPage(ctx, firstArchived, pageRecordCount)
+	archived, err := s.archiver.fetchPage(ctx, firstArchived, releasedEnd, pageRecordCount)
 	if len(archived) > 0 {
 		// The page ends with the archive's, because the state may lack the records that follow.
 		end := min(archived[len(archived)-1].Sequence, page.NewestSequence) + 1

@@ -24,6 +24,8 @@ type backupChain struct {
 	contents []io.Reader
 	sizes    []int64
 	closers  []func()
+	// exports are those of contents that start with an audit export, which is consumed first.
+	exports []io.Reader
 }
 
 // openChain opens the backup with name in directory, and its ancestors. The caller closes the result, also on failure.
@@ -53,7 +55,7 @@ func (c *backupChain) prependFile(path, clusterID string) (*protocol.BackupHeade
 		return nil, err
 	}
 	buffered := bufio.NewReader(file)
-	header, _, err := readHeader(buffered)
+	header, version, err := readHeader(buffered)
 	if err != nil {
 		return nil, err
 	}
@@ -66,6 +68,9 @@ func (c *backupChain) prependFile(path, clusterID string) (*protocol.BackupHeade
 	}
 	c.closers = append(c.closers, decompressor.Close)
 	c.contents, c.sizes = slices.Insert(c.contents, 0, io.Reader(decompressor)), slices.Insert(c.sizes, 0, info.Size())
+	if version > exportVersionOffset {
+		c.exports = slices.Insert(c.exports, 0, io.Reader(decompressor))
+	}
 	return header, nil
 }
 

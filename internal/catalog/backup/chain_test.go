@@ -82,7 +82,7 @@ func (f *chainFixture) restoreFile(path string) (digest []byte, err error) {
 	require.NoError(f.t, err)
 	defer file.Close()
 	restored := openMemoryMachine(f.t)
-	_, err = Load(restored, file, f.directory, "c", nil)
+	_, err = Load(restored, file, f.directory, "", "c", nil)
 	_, digest = restored.ComputeHash()
 	return digest, err
 }

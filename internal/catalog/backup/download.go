@@ -57,7 +57,8 @@ func (s *Service) startDownload(ctx context.Context, request *protocol.ReadBacku
 		output := bufio.NewWriterSize(chunkWriter(yield), downloadChunkSize)
 		err := s.readContent(ctx, request.IsUnconfirmed, func(reader state.Reader, commands [][]byte) error {
 			content := backupContent{reader: reader, commands: commands, observeStep: func(int) error { return nil }}
-			return cmp.Or(s.writeBackup(output, content), output.Flush())
+			// The download outlasts its first request.
+			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, content), output.Flush())
 		})
 		if err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			yield(nil, err)

@@ -4,14 +4,17 @@ import (
 	"bufio"
 	"bytes"
 	"cmp"
+	"context"
 	"io"
 	"math"
 	"path/filepath"
+	"slices"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -24,6 +27,8 @@ const (
 	commandsVersion = 2
 	// In incrementVersion, a state increment replaces the snapshot. It requires feature level 3.
 	incrementVersion = 3
+	// exportVersionOffset is added to the version if an audit export starts the compressed stream.
+	exportVersionOffset = incrementVersion
 )
 
 // backupContent is the state that reader sees, and either the commands that follow it or the chain that precedes it.
@@ -33,6 +38,8 @@ type backupContent struct {
 	// chain ends with the file parentName.
 	parentName string
 	chain      []io.Reader
+	// exportStart is the audit sequence at which the exports of chain end.
+	exportStart uint64
 	// observeStep follows each uncompressed read and write. Its error ends the backup.
 	observeStep func(byteCount int) error
 }
@@ -47,8 +54,15 @@ func (c backupContent) getVersion() byte {
 	return formatVersion
 }
 
-func (s *Service) writeBackup(output io.Writer, content backupContent) error {
-	if _, err := output.Write(append([]byte(fileMagic), content.getVersion())); err != nil {
+func (s *Service) writeBackup(ctx context.Context, output io.Writer, content backupContent) error {
+	version, exportEnd := content.getVersion(), uint64(0)
+	if s.options.Audit != nil {
+		exportEnd = s.options.Audit.FindExportEnd(content.reader, len(content.commands) > 0)
+	}
+	if exportEnd > 0 {
+		version += exportVersionOffset
+	}
+	if _, err := output.Write(append([]byte(fileMagic), version)); err != nil {
 		return err
 	}
 	header := &protocol.BackupHeader{
@@ -62,7 +76,14 @@ func (s *Service) writeBackup(output io.Writer, content backupContent) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(content.writeStream(observedStream{compressor.Write, content.observeStep}), compressor.Close())
+	stream := observedStream{compressor.Write, content.observeStep}
+	if exportEnd > 0 {
+		err = s.options.Audit.WriteExport(ctx, stream, content.exportStart, exportEnd)
+	}
+	if err == nil {
+		err = content.writeStream(stream)
+	}
+	return cmp.Or(err, compressor.Close())
 }
 
 func (c backupContent) writeStream(output io.Writer) error {
@@ -76,7 +97,10 @@ func (c backupContent) writeStream(output io.Writer) error {
 		for _, input := range c.chain {
 			chain = append(chain, observedStream{input.Read, c.observeStep})
 		}
-		return state.WriteIncrement(output, c.reader, chain)
+		if err := state.WriteIncrement(output, c.reader, chain); err != nil {
+			return err
+		}
+		return verifyStreams(c.chain)
 	}
 	return state.WriteSnapshot(output, c.reader)
 }
@@ -95,10 +119,11 @@ func (s observedStream) Read(data []byte) (int, error) {
 func (s observedStream) Write(data []byte) (int, error) { return s.Read(data) }
 
 // Load replaces machine's state with a backup of the cluster, after verifying its checksum. BeginEra must follow. An
-// incremental backup has its ancestors in directory.
+// incremental backup has its ancestors in directory. The archived audit records are written to archiveDirectory.
 // It omits the commands that starts show to have been overwritten. The result has the revision that it has loaded.
 func Load(
-	machine *state.Machine, input io.Reader, directory, clusterID string, starts []*protocol.TermStart,
+	machine *state.Machine, input io.Reader, directory, archiveDirectory, clusterID string,
+	starts []*protocol.TermStart,
 ) (*protocol.BackupHeader, error) {
 	buffered := bufio.NewReader(input)
 	header, version, err := readHeader(buffered)
@@ -118,6 +143,12 @@ func Load(
 		return nil, err
 	}
 	defer decompressor.Close()
+	if version > exportVersionOffset {
+		version, ancestors.exports = version-exportVersionOffset, append(ancestors.exports, decompressor)
+	}
+	if err := audit.ImportExports(archiveDirectory, ancestors.exports); err != nil {
+		return nil, err
+	}
 	err = loadContent(machine, ancestors.contents, bufio.NewReader(decompressor), version, starts)
 	header.Revision, _ = machine.GetApplied()
 	return header, err
@@ -152,12 +183,12 @@ func loadContent(
 			return errcode.Corrupt.Errorf("read the backup's log entries: %w", err)
 		}
 	}
-	if err := machine.StageChain(append(ancestors, content)); err != nil {
+	streams := append(slices.Clone(ancestors), content)
+	if err := machine.StageChain(streams); err != nil {
 		return err
 	}
-	// Only the checksum at the end of the compressed stream covers the commands.
-	if _, err := io.Copy(io.Discard, content); err != nil {
-		return errcode.Corrupt.Errorf("read the end of the backup: %w", err)
+	if err := verifyStreams(streams); err != nil {
+		return err
 	}
 	if err := machine.InstallSnapshot(); err != nil {
 		return err
@@ -170,6 +201,16 @@ func loadContent(
 	return machine.ConfirmCopy(machine.GetCopyIndex())
 }
 
+// verifyStreams reads each compressed stream to its checksum, which alone covers the commands and the audit export.
+func verifyStreams(streams []io.Reader) error {
+	for _, stream := range streams {
+		if _, err := io.Copy(io.Discard, stream); err != nil {
+			return errcode.Corrupt.Errorf("read the end of the backup: %w", err)
+		}
+	}
+	return nil
+}
+
 func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
 	prefix, err := io.ReadAll(io.LimitReader(input, int64(len(fileMagic))+1))
 	if err != nil {
@@ -179,10 +220,10 @@ func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
 	if !hasMagic || len(version) == 0 {
 		return nil, 0, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
 	}
-	if version[0] < formatVersion || version[0] > incrementVersion {
+	if version[0] < formatVersion || version[0] > incrementVersion+exportVersionOffset {
 		return nil, 0, errcode.UnsupportedVersion.Errorf(
 			"catalog backup has format version %d, and this release supports versions up to %d: upgrade cowstore",
-			version[0], incrementVersion)
+			version[0], incrementVersion+exportVersionOffset)
 	}
 	header := &protocol.BackupHeader{}
 	if err := protodelim.UnmarshalFrom(input, header); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -34,32 +35,37 @@ func (s *Service) saveBackup(
 		return pacer.Pause(ctx)
 	}}
 	if parent := newestTable.Get(reader, singletonKey); parent != nil && state.GetLevel(reader) >= feature.Level3 {
-		isSaved, err := s.saveIncrement(written.Path, content, filepath.Base(parent.Path), schedule.KeepCount)
+		isSaved, err := s.saveIncrement(ctx, written.Path, content, filepath.Base(parent.Path), schedule.KeepCount)
 		if isSaved || ctx.Err() != nil {
 			return written, err
 		} else if err != nil {
 			s.options.Logger.Warn("writing a full catalog backup in place of an incremental one", "error", err)
 		}
 	}
-	return written, s.saveContent(written.Path, content)
+	return written, s.saveContent(ctx, written.Path, content)
 }
 
 func (s *Service) saveIncrement(
-	path string, content backupContent, parentName string, keepCount uint32,
+	ctx context.Context, path string, content backupContent, parentName string, keepCount uint32,
 ) (isSaved bool, err error) {
 	chain, err := openChain(filepath.Dir(path), parentName, s.options.ClusterID)
 	defer chain.close()
 	if err != nil || !chain.canGrow(keepCount) {
 		return false, err
 	}
+	for _, export := range chain.exports {
+		if content.exportStart, err = audit.SkipExport(observedStream{export.Read, content.observeStep}); err != nil {
+			return false, err
+		}
+	}
 	content.parentName, content.chain = parentName, chain.contents
-	err = s.saveContent(path, content)
+	err = s.saveContent(ctx, path, content)
 	return err == nil, err
 }
 
-func (s *Service) saveContent(path string, content backupContent) error {
+func (s *Service) saveContent(ctx context.Context, path string, content backupContent) error {
 	return atomicfile.Save(path, func(output io.Writer) error {
-		return s.writeBackup(&syncingWriter{file: output.(*os.File)}, content)
+		return s.writeBackup(ctx, &syncingWriter{file: output.(*os.File)}, content)
 	})
 }
 

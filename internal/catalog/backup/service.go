@@ -18,6 +18,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -32,6 +33,8 @@ type Options struct {
 	Caller    rpc.Caller
 	// ListOtherVoters is that of consensus.Replica. It is nil without replication.
 	ListOtherVoters func() []*protocol.CatalogReplica
+	// Audit exports the archived audit records. It may be nil.
+	Audit *audit.Service
 	// LocalDirectory receives the backups until a schedule is set. If it is empty, there are none until then.
 	LocalDirectory string
 	// ListCommands returns the commands that follow baseIndex in this replica's log. It is nil without replication.

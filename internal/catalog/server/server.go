@@ -203,7 +203,7 @@ func New(options Options) *Server {
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
 		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListBackupCommands,
-		Caller: options.Caller, ListOtherVoters: options.ListOtherVoters,
+		Caller: options.Caller, ListOtherVoters: options.ListOtherVoters, Audit: server.Audit,
 	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,

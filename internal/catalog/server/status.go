@@ -81,7 +81,7 @@ func updateHealth(status *protocol.ClusterStatus) {
 	}
 }
 
-// CheckReadiness returns nil if this replica knows a leader and is a voter that has caught up.
+// CheckReadiness returns nil if this replica knows a leader and is a voter that has caught up, with its audit archive.
 func (s *Server) CheckReadiness() error {
 	var status protocol.ClusterStatus
 	s.log.ReportStatus(&status)
@@ -93,7 +93,7 @@ func (s *Server) CheckReadiness() error {
 	}) {
 		return errors.New("this replica has not caught up")
 	}
-	return nil
+	return s.Audit.CheckArchiveCopied()
 }
 
 func (s *Server) getReplicaStatus(context.Context, *protocol.Empty) (*protocol.ClusterStatus, error) {

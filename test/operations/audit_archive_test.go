@@ -1,0 +1,87 @@
+package operations_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+type auditRecord struct {
+	Sequence           uint64
+	User, Action, Path string
+}
+
+// fillAuditSegment commits more operations than one file of the audit archive has.
+func (f *fixture) fillAuditSegment() {
+	client := f.Dial(f.t)
+	for range 17 {
+		_, err := client.Update(f.t.Context(), func(transaction *cowstore.Transaction) (err error) {
+			for index := 0; index < 1000 && err == nil; index++ {
+				err = transaction.Mkdir(fmt.Sprint("/directory-", index), cowstore.Force())
+			}
+			return err
+		})
+		require.NoError(f.t, err)
+	}
+}
+
+func (f *fixture) listAuditRecords(count int) (records []auditRecord) {
+	f.RunJSON(f.t, &records, "audit", "--after", "0", "--limit", fmt.Sprint(count))
+	require.Equal(f.t, count, len(records))
+	return records
+}
+
+// waitForAuditExport returns a backup that has archived records.
+func (f *fixture) waitForAuditExport() (path string) {
+	waitUntil(f.t, "the state has dropped audit records", func() bool {
+		path = f.downloadBackup()
+		return strings.HasPrefix(readText(f.t, path), "cowstore backup\n\x04")
+	})
+	return path
+}
+
+// writeIncrementalBackup returns one whose full backup has the archived records.
+func (f *fixture) writeIncrementalBackup() string {
+	directory, copyDirectory := f.t.TempDir(), f.t.TempDir()
+	f.MustRun(f.t, "catalog", "backup-schedule", "--directory", directory, "--interval", "1s")
+	var paths []string
+	waitUntil(f.t, "an incremental backup exists", func() bool {
+		paths = listBackups(f.t, directory)
+		return len(paths) > 1 && strings.HasPrefix(readText(f.t, paths[1]), "cowstore backup\n\x06")
+	})
+	f.MustRun(f.t, "catalog", "backup-schedule", "--disable")
+	for _, path := range paths[:2] {
+		require.NoError(f.t, os.Link(path, filepath.Join(copyDirectory, filepath.Base(path))))
+	}
+	return filepath.Join(copyDirectory, filepath.Base(paths[1]))
+}
+
+func TestArchivedAuditRecordsOutlastEveryDisk(t *testing.T) {
+	const recordCount = 17_000
+	f := startFixture(t, 3)
+	f.fillAuditSegment()
+	expected := f.listAuditRecords(recordCount)
+	backupPath := f.waitForAuditExport()
+	for _, replica := range f.listNodes(catalogRole) {
+		f.waitUntilApplied()
+		f.killNodes(replica)
+		require.NoError(t, os.RemoveAll(replica.DataDirectory))
+		f.startNodes(replica)
+		waitForReadiness(t, replica, http.StatusOK, "")
+		require.DirExists(t, filepath.Join(replica.DataDirectory, "audit-archive"))
+	}
+	require.Equal(t, expected, f.listAuditRecords(recordCount))
+
+	for _, path := range []string{backupPath, f.writeIncrementalBackup()} {
+		f.destroyCatalog()
+		f.restoreCatalog(path)
+		require.Equal(t, expected, f.listAuditRecords(recordCount))
+	}
+}
