@@ -19,6 +19,9 @@ It has two costs. `access` no longer reaches the mount, so it ignores grants. An
 Two leaks were found by reading instead: `.cowstore-versions` listed the names of a directory with mode 711, and a reopen through `/proc/self/fd` gave a reader
 the file that had replaced the one that the kernel had checked. One remains: such a reopen is checked against the mode of the last lookup.
 
+All of `test/mount`, with its exercisers and the differential test, also ran once with `--allow-other` on every mount. Five checks failed because they describe a private mount: two
+use one as a peer, and the others expect `chown` to be refused, `access` to follow grants, and root without `CAP_DAC_OVERRIDE` to lose its right to search. A sixth test's cluster found a port in use.
+
 ## Entries that other clients create
 
 The CLI, the libraries and private mounts set no IDs, since a laptop's are not the farm's.
