@@ -83,3 +83,6 @@ Each of the model's 30 mutants was applied to this code by an overlay, and fails
 
 Of ten further mutants, four survived at first. Three got tests: a fast path that ignores a directory's move, which would lose data, a diff that trusts a mark which a move has dropped, and `purge` of a version that is already held.
 The fourth lets a record release a version that `purge` has taken over. I found no effect: its retention has passed by then, and a second search stores the same row.
+
+The simulation ran 112 seeds with snapshots, rollbacks, purges, the log and directory moves. Two failed, neither in that code: a commit that held a turn panicked after a failed upload, and
+the simulated operator never resumed collection after `trust-disk`, because it waited for a proxy whose removal had been lost. The history checker found no violation in one run of 45 s with 24,453 events, 105 of them snapshots.

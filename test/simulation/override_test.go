@@ -106,7 +106,8 @@ func (s *simulation) trustDisk(target *catalogHost) error {
 
 // resumeCollection ends a restore. The guide requires every block server to run first.
 func (s *simulation) resumeCollection() {
-	isDown := func(node *protocol.NodeStatus) bool { return !node.Up }
+	// A proxy whose removal was lost with the log stays down.
+	isDown := func(node *protocol.NodeStatus) bool { return !node.Up && node.Role != "proxy" }
 	for readReference(s.oracle.reference, gc.IsRestorePending) {
 		s.control.Sleep(2 * operatorInterval)
 		ctx := context.Background()
