@@ -25,3 +25,6 @@ The target is 1.5, so the chosen row only just meets it. The last row's ratio fa
 The bound and the format are unchanged. The headroom costs a clone no space while its source exists, because the hidden bytes are the source's. It is kept only by rewriting written slots, so no more merges become stale.
 
 **What remains** is the steady state of a file that is patched in place again and again, and of a chain of clones. With 5% of slack, the block that is cheapest to drop is at most a third dead, so each hidden byte costs at least two copied ones.
+
+**On hard disks,** `studio --aged` with 24 workers made 7.9, 8.4 and 7.0 publishes a second, against 6.4, 6.5 and 5.5 in v0.3.0 beside it: **1.26 times,** where 1.4 is
+required. These are runs of 30 s on `dev up --hard-disks`, with files of 256 MiB whose nodes were cached. The 6.7 reads of a publish take most of the disks' time, and cost what they did.

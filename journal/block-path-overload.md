@@ -45,3 +45,18 @@ modelled as 10 ms and four messages. The load is four times the target's for 8 t
 | all servers were down for 5 s, from 10 s after their return | 35 ms | 47 ms |
 
 Each proxy asks each server twice a second, so it finds a silent rack by its own hedges before the leader's verdict arrives. Proxies therefore share no other health state.
+
+## Open: a closed loop on saturated hard disks
+
+`studio --aged` with 24 workers on `dev up --hard-disks`, for 25 to 30 s. Its reads had a p99 of 0.4 s in v0.3.0, and have 3 to 7 s since the disks' priorities apply with every timeout. A read that is refused at 150 ms
+accepts only 40 ms on its retries, which a full closed loop never offers. The last column is `TestOverloadedClusterHoldsItsPeakAndRecovers`, which requires 62.
+
+| delay that a retry; a new read accepts | closed loop: read p99 | open loop at 5 times: timely operations a second |
+| --- | --- | --- |
+| 40; 150 ms (kept) | 3.3 to 6.7 s in 9 runs | mean 68.7, 63 to 73 in 20 runs |
+| 40; 280 ms | 0.59 and 0.65 s | mean 67.6, 63 to 75 in 10 |
+| 100; 280 ms | 0.55 to 0.60 s in 3 | mean 68.8, **61** to 73 in 15 |
+| 150; 300 ms | 0.60 and 0.66 s | 64, 65 and 69 |
+| 40; 150 ms, applied only after 8 refusals in a second | 1.0 and 6.6 s | mean 69.0, **61** to 75 in 24 |
+
+280 ms looks better overall, and is not adopted yet, because that test's margin is only two standard deviations and may shrink. It needs a measurement with less variance first.
