@@ -29,6 +29,8 @@ var (
 	lineEndPattern = regexp.MustCompile(`\r\n?|\n`)
 	// fieldPattern matches a comment, a quoted field or a bare one. Spreadsheets separate them by commas or semicolons.
 	fieldPattern = regexp.MustCompile(`#.*|"[^"]*"|[^\s\p{Z},;]+`)
+	// storeListPattern matches a quoted field in which a separator precedes a further absolute path.
+	storeListPattern = regexp.MustCompile(`[\s\p{Z},;]/`)
 )
 
 // inventoryEntry is one line of an inventory.
@@ -116,6 +118,10 @@ func (e *inventoryEntry) parseStores(fields []string) error {
 	for _, field := range fields {
 		store, err := ParseStore(field)
 		switch {
+		case storeListPattern.MatchString(field):
+			return fmt.Errorf("store %q has several directories: put each in its own column, or remove the quotes", field)
+		case strings.Contains(field, "#"):
+			return fmt.Errorf("store %q has a '#': put a space before a comment", field)
 		case err != nil:
 			return err
 		case strings.HasPrefix(field, "/") != strings.HasPrefix(fields[0], "/"):

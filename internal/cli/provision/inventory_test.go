@@ -61,6 +61,8 @@ func TestInventoryNamesTheLineOfEachMistakeAndCreatesNothing(t *testing.T) {
 		{"proxy p5 10.0.3.5 “r1”", "line 21: "},
 		{"proxy p6 r1", "line 22: the host or the rack is missing"},
 		{"role rack host name", `line 23: role="role"`},
+		{`block-server,b16,10.0.1.16,r1,"/srv/a, /srv/b"`, `line 24: store "/srv/a, /srv/b" has several directories`},
+		{"block-server b17 10.0.1.17 r1 /srv/a#new", `line 25: store "/srv/a#new" has a '#'`},
 	}
 	text, directory := cleanInventory, filepath.Join(t.TempDir(), "studio")
 	for _, mistake := range mistakes {
