@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"math"
+	"regexp"
 	"strings"
 	"time"
 
@@ -140,11 +141,17 @@ func newRepairLimitCommand(app *application) *cobra.Command {
 	}
 }
 
+// bitUnitPattern matches the units in which network rates are written, such as Gb/s.
+var bitUnitPattern = regexp.MustCompile(`[KMGT]i?b`)
+
 // parseByteRate accepts a size with an optional "/s", and "none" for 0.
 func parseByteRate(text string) (int64, error) {
 	size := strings.TrimSuffix(strings.ToLower(strings.TrimSpace(text)), "/s")
 	if size == "none" {
 		return 0, nil
+	}
+	if bitUnitPattern.MatchString(text) {
+		return 0, newUsageError("rate %q may mean bits or bytes: give bytes, with a capital B, as in 500MB/s", text)
 	}
 	rate, err := units.ParseSize(size)
 	if err != nil || rate > 0 && rate < minRepairLimit {

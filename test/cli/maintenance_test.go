@@ -133,7 +133,7 @@ func TestMaintenanceRefusesMistakes(t *testing.T) {
 func TestDrainIsPausedLimitedAndResumed(t *testing.T) {
 	cluster, content := startStoreCluster(t, 4)
 	getStatus := func() repairInfo { return runJSON[repairInfo](t, cluster, "repair", "status") }
-	for _, rate := range []string{"fast", "100", "-1MB", "1,5MB"} {
+	for _, rate := range []string{"fast", "100", "-1MB", "1,5MB", "10Gb/s"} {
 		cluster.MustFail(t, exitUsage, "repair", "limit", "--", rate)
 	}
 	cluster.MustRun(t, "repair", "pause")
