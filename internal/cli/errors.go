@@ -113,7 +113,8 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitNotFound, suggestListing(command)}
 	case code == errcode.InvalidArgument:
 		return failure{exitUsage, fmt.Sprintf("Run `%s --help` for usage.", command.CommandPath())}
-	case conflict != nil && conflict.Current != nil && conflict.Current.Type == cowstore.TypeDirectory:
+	case conflict != nil && conflict.Current != nil && conflict.Current.Type == cowstore.TypeDirectory &&
+		command.Name() != "restore":
 		return failure{exitConflict, "That path is a directory. A destination is the new name itself, not its parent."}
 	case code == errcode.Conflict && acceptsForce(command):
 		return failure{exitConflict, "Check the current state, then try again or add --force."}
