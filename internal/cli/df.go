@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -73,10 +75,17 @@ func newSpaceCommand(app *application) *cobra.Command {
 	return command
 }
 
-// checkListable fails unless path exists, or was deleted within the retention.
+// checkListable fails unless path exists, was deleted within the retention, or has versions that snapshots keep.
 func checkListable(ctx context.Context, cluster *connection.Connection, path string) (err error) {
 	if path != "/" {
 		_, err = catalogclient.Call(ctx, cluster.Catalog, protocol.ListVersions, &protocol.ListRequest{Path: path})
+	}
+	if errors.Is(err, errcode.NotFound) {
+		for _, heldError := range cluster.Catalog.ListFiles(ctx, protocol.ListHeldVersions, path) {
+			if !errors.Is(heldError, errcode.UnsupportedVersion) {
+				return heldError
+			}
+		}
 	}
 	return err
 }

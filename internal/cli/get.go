@@ -70,7 +70,7 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 		command.MarkFlagsMutuallyExclusive("recursive", name)
 	}
 	past.register(command, "version")
-	command.MarkFlagsMutuallyExclusive("snapshot", "at", "zero-lost-blocks")
+	command.MarkFlagsMutuallyExclusive("at", "zero-lost-blocks")
 	return command
 }
 
@@ -82,7 +82,7 @@ func (a *application) getFile(ctx context.Context, tree source, path, local stri
 	defer reader.Close()
 	var damage *protocol.VersionDamage
 	if options.zeroesLostBlocks {
-		if damage, err = a.findLostRanges(ctx, reader.Info()); err != nil {
+		if damage, err = a.findLostRanges(ctx, tree, reader.Info()); err != nil {
 			return err
 		}
 	}

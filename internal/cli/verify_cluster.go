@@ -78,14 +78,21 @@ func formatRanges(ranges []cowstore.Range) string {
 }
 
 // findLostRanges has a block server read every block of file, so that it also finds damage that no read has met yet.
-func (a *application) findLostRanges(ctx context.Context, file cowstore.FileInfo) (*protocol.VersionDamage, error) {
+// file is from tree, which is the present or a snapshot.
+func (a *application) findLostRanges(
+	ctx context.Context, tree source, file cowstore.FileInfo,
+) (*protocol.VersionDamage, error) {
 	cluster, err := a.openCluster()
 	if err != nil {
 		return nil, err
 	}
 	defer cluster.Close()
-	found, err := catalogclient.Call(ctx, cluster.Catalog, protocol.Lookup,
-		&protocol.LookupRequest{Path: file.Path, Version: uint64(file.Version)})
+	request := &protocol.LookupRequest{Path: file.Path, Version: uint64(file.Version)}
+	if tree.view != nil {
+		snapshot, _ := tree.view.Snapshot()
+		request = &protocol.LookupRequest{Path: file.Path, View: &protocol.View{Snapshot: snapshot.ID, Path: snapshot.Path}}
+	}
+	found, err := catalogclient.Call(ctx, cluster.Catalog, protocol.Lookup, request)
 	if err != nil {
 		return nil, err
 	}

@@ -86,6 +86,28 @@ func TestCorruptBlockIsFoundNamedAndZeroed(t *testing.T) {
 	requireContent(t, cluster, content[:40*blockSize], "/data", "--zero-lost-blocks", "--length", fmt.Sprint(40*blockSize))
 }
 
+func TestVersionThatOnlyASnapshotKeepsIsNamedAndSalvaged(t *testing.T) {
+	cluster, content := startStoreCluster(t, 3)
+	moved := runJSON[fileInfo](t, cluster, "mv", "/data", "/show/shot/data")
+	cluster.MustRun(t, "snapshot", "create", "/show/shot", "v1")
+	cluster.MustRun(t, "mkdir", "/other")
+	cluster.MustRun(t, "rm", "-r", "/show/shot")
+	cluster.MustRun(t, "purge", "/show")
+	require.Equal(t, 3, cluster.CorruptCopies(t, content[40*blockSize:][:64]))
+
+	ranges := []cowstore.Range{{Offset: 40 * blockSize, Length: blockSize}}
+	requireSalvage(t, cluster, zeroRanges(content, ranges), "/show/shot/data", "--snapshot", "v1")
+	// This reads every copy, so each store records its damage. It lists the version once every lease has seen the purge.
+	waitForCondition(t, func() bool { return cluster.Run(t, "verify", "--data").ExitCode == exitFailure })
+	for _, path := range []string{"/", "/show", "/show/shot/data"} {
+		lost := listLostVersions(t, cluster, path)
+		require.Len(t, lost, 1, path)
+		require.Equal(t, lostVersion{"/show/shot/data", moved.Version, ranges, lost[0].ServerDown}, lost[0])
+	}
+	require.Empty(t, listLostVersions(t, cluster, "/other"))
+	cluster.MustRun(t, "df", "/show/shot/data")
+}
+
 func TestFilesAreSalvagedAfterTheLossOfThreeServers(t *testing.T) {
 	t.Parallel()
 	options := clustertest.NewOptions("repair_delay=1h", "block_size=4KiB")

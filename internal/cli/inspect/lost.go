@@ -32,7 +32,7 @@ func DecodeRanges(encoded []*protocol.ByteRange) (ranges []cowstore.Range) {
 }
 
 // ListLostVersions has the servers of pool check the versions at or below path, by their tree nodes and the stores'
-// indexes. Only for "/" does it include the versions that snapshots keep. The result is sorted by path and version.
+// indexes. It includes the versions that only snapshots keep. The result is sorted by path and version.
 func ListLostVersions(
 	ctx context.Context, catalog *catalogclient.Client, pool *surveyclient.Pool, path string,
 ) ([]LostVersion, error) {
@@ -77,14 +77,14 @@ func visitRootPages(
 		defer func() { page = nil }()
 		return visit(page)
 	}
-	for file, err := range catalog.ListFiles(ctx, protocol.ListVersions, path) {
-		if err == nil && len(page) == protocol.MaxSurveyedVersionCount {
-			err = visitPage()
-		}
-		if err != nil {
-			return err
-		}
+	if err := visitVersions(ctx, catalog, path, func(file *protocol.FileInfo, _ bool) error {
 		page = append(page, &protocol.VersionRoot{Version: file.Version, Root: file.Root})
+		if len(page) < protocol.MaxSurveyedVersionCount {
+			return nil
+		}
+		return visitPage()
+	}); err != nil {
+		return err
 	}
 	return visitPage()
 }

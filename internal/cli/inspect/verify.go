@@ -86,7 +86,7 @@ func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 	report := Report{Damaged: []DamagedVersion{}}
 	var reportMutex sync.Mutex
 	group := sched.NewGroup(options.Scheduler, concurrentVersionCount)
-	err := visitVersions(ctx, options, func(file *protocol.FileInfo, isHeld bool) error {
+	err := visitVersions(ctx, options.Catalog, options.Path, func(file *protocol.FileInfo, isHeld bool) error {
 		report.VersionCount++
 		group.Go(func() error {
 			damage, err := checkVersion(ctx, options.Catalog, trees, file, isHeld)
@@ -114,10 +114,11 @@ func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 
 // visitVersions accepts a path that only snapshots have.
 func visitVersions(
-	ctx context.Context, options VerifyOptions, visit func(file *protocol.FileInfo, isHeld bool) error,
+	ctx context.Context, catalog *catalogclient.Client, path string,
+	visit func(file *protocol.FileInfo, isHeld bool) error,
 ) error {
 	var notFoundError error
-	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListVersions, options.Path) {
+	for file, err := range catalog.ListFiles(ctx, protocol.ListVersions, path) {
 		if errors.Is(err, errcode.NotFound) {
 			notFoundError = err
 			break
@@ -129,15 +130,17 @@ func visitVersions(
 			return err
 		}
 	}
-	err := visitHeldVersions(ctx, options, func(file *protocol.FileInfo) error {
+	err := visitHeldVersions(ctx, catalog, path, func(file *protocol.FileInfo) error {
 		notFoundError = nil
 		return visit(file, true)
 	})
 	return cmp.Or(err, notFoundError)
 }
 
-func visitHeldVersions(ctx context.Context, options VerifyOptions, visit func(*protocol.FileInfo) error) error {
-	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListHeldVersions, options.Path) {
+func visitHeldVersions(
+	ctx context.Context, catalog *catalogclient.Client, path string, visit func(*protocol.FileInfo) error,
+) error {
+	for file, err := range catalog.ListFiles(ctx, protocol.ListHeldVersions, path) {
 		if errors.Is(err, errcode.UnsupportedVersion) {
 			return nil // A leader of v0.3.0 has no snapshots.
 		}
@@ -164,7 +167,7 @@ func dropReleasedVersions(
 	if len(isReleased) == 0 {
 		return damaged, nil
 	}
-	err := visitHeldVersions(ctx, options, func(file *protocol.FileInfo) error {
+	err := visitHeldVersions(ctx, options.Catalog, options.Path, func(file *protocol.FileInfo) error {
 		delete(isReleased, file.Version)
 		return nil
 	})
