@@ -83,16 +83,12 @@ func TestClientsLeaveSlowProxy(t *testing.T) {
 
 func TestHedgesAddFewRequestsWhenEveryProxyIsSlow(t *testing.T) {
 	runCluster(t, 8, func(t *testing.T, c *cluster) {
-		var addresses []string
-		for _, proxy := range c.proxies {
-			addresses = append(addresses, proxy.Address)
-		}
-		c.serveLookup = func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-			time.Sleep(60 * time.Millisecond)
-			return nil, nil
-		}
-		c.runQuietClients(func(string) time.Duration { return 0 })
-		count := c.takeCallCount(protocol.Lookup.Descriptor, addresses...)
+		// The delay is outside the proxies, whose windows would add one of their own to the clients' bursts.
+		var count int
+		c.runQuietClients(func(string) time.Duration {
+			c.update(func() { count++ })
+			return 60 * time.Millisecond
+		})
 		require.Less(t, count, quietClientCount*quietLookupCount*11/10)
 	})
 }
