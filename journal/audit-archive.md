@@ -29,7 +29,8 @@ whose files are over half of the archive loses only their own records.
 
 ## Backups and replacements
 
-The first version lost records in three of an operator's procedures, where v0.3.0 lost none.
+The first version could lose records in three of an operator's procedures, where v0.3.0 lost none. Only the first loss was observed: a restore kept 15,778 of 196,000 records.
+An archive of that size was copied before the next replica was replaced.
 
 | procedure | loss | fix |
 | --- | --- | --- |
@@ -40,6 +41,11 @@ The first version lost records in three of an operator's procedures, where v0.3.
 Separate files beside a backup were the alternative, and would be written only once. But a download and an encrypted copy are single files. The whole archive in each full backup would be up to 32 GiB an hour,
 so a backup has the 2^25 records that v0.3.0's had, and an increment only the new ones. They are counted in files, because sequences jump at a restore.
 They are read as records, not copied as files, so a writer whose archive is incomplete or damaged uses its peers'. An unreadable archive does not fail the backup, which would stop garbage collection.
+
+After the fixes, one cluster of real processes went through all of this, and `audit` listed each of its 216,000 operations in order: 40,000 records at v0.3.0, the upgrade, ten kills of replicas while they archived,
+three empty disks, a restore, a restore of an unconfirmed backup, and the replacement of each replica by a new one.
+
+`audit --limit` also looked for the end of the era before a restore only in the state. Once that era was archived, a listing that reached into it began too early, and so omitted the newest records.
 
 ## Not built
 

@@ -50,3 +50,9 @@ With a round trip of about 4 ms, which reproduced the full-size rate, two altern
 
 **What stands in the way of more:** two chains of about equal length remain. One is the preview's way to the client, the put, and the commit's way back. The other is the grant's way, the commit's, and the log entry.
 Shortening either alone gains nothing. Beyond both lies the combiner, which could give each patch a version of its own.
+
+## Under faults
+
+64 writers in eight processes appended their operation's ID to one of 200 lists in a file, through two proxies, for about a minute. A process was killed every 2 s, the leader six times and a proxy three times.
+One run used only `Rebase`, and one mixed it with `Merge`, plain edits and transactions on two files. All 6,386 acknowledged IDs were at their expected index, also in a read right after the commit.
+No refused ID was present, none twice, and none in only one of two files. Every failure was a conflict, and the slowest commit took 7.1 s, on four cores of a shared 32-core VM.

@@ -48,19 +48,19 @@ func (f *fixture) waitForAuditExport() (path string) {
 }
 
 // writeIncrementalBackup returns one whose full backup has the archived records.
-func (f *fixture) writeIncrementalBackup() string {
-	directory, copyDirectory := f.t.TempDir(), f.t.TempDir()
+func (f *fixture) writeIncrementalBackup() (path string) {
+	directory := f.t.TempDir()
 	f.MustRun(f.t, "catalog", "backup-schedule", "--directory", directory, "--interval", "1s")
-	var paths []string
 	waitUntil(f.t, "an incremental backup exists", func() bool {
-		paths = listBackups(f.t, directory)
-		return len(paths) > 1 && strings.HasPrefix(readText(f.t, paths[1]), "cowstore backup\n\x06")
+		for _, path = range listBackups(f.t, directory) {
+			if strings.HasPrefix(readText(f.t, path), "cowstore backup\n\x06") {
+				return true
+			}
+		}
+		return false
 	})
 	f.MustRun(f.t, "catalog", "backup-schedule", "--disable")
-	for _, path := range paths[:2] {
-		require.NoError(f.t, os.Link(path, filepath.Join(copyDirectory, filepath.Base(path))))
-	}
-	return filepath.Join(copyDirectory, filepath.Base(paths[1]))
+	return path
 }
 
 func TestArchivedAuditRecordsOutlastEveryDisk(t *testing.T) {

@@ -173,6 +173,19 @@ func (a *archive) readSegment(stored segment, first uint64, maxCount int) (recor
 	return nil, fmt.Errorf("read %s: %w", file.Name(), err)
 }
 
+// findLastSequence returns the highest readable sequence below end, which is the start of a segment, or 0.
+func (a *archive) findLastSequence(end uint64) uint64 {
+	for _, stored := range slices.Backward(a.listSegments()) {
+		if stored.index < end/segmentLength {
+			// A listing that reaches an unreadable segment reports it.
+			if records, _ := a.readSegment(stored, 0, segmentLength); len(records) > 0 {
+				return records[len(records)-1].Sequence
+			}
+		}
+	}
+	return 0
+}
+
 // readPage implements protocol.ReadAuditArchive.
 func (a *archive) readPage(first uint64, maxCount int) (page *protocol.AuditArchivePage, err error) {
 	page = &protocol.AuditArchivePage{EndSequence: a.getEnd()}

@@ -205,3 +205,20 @@ func TestFullArchiveDropsAFloodBeforeOlderRecords(t *testing.T) {
 	}
 	require.EqualValues(t, 5*segmentLength, stored.getEnd(), "the newest segment stays")
 }
+
+func TestNewestRecordsReachIntoAnArchivedEra(t *testing.T) {
+	g := newReplicaGroup(t, feature.Level3)
+	index, _ := g.machine.GetApplied()
+	g.machine.Rewrite(index+1, func(tx *state.Tx) {
+		for range 100 {
+			AppendRecord(tx, &protocol.AuditRecord{User: "artist", Action: "write"})
+		}
+		SkipToEra(tx, 1)
+	})
+	g.appendRecords(segmentLength)
+	g.archiveRecords(0, 1)
+	request := &protocol.ListAuditRecordsRequest{NewestCount: segmentLength + 1 + 10}
+	page, err := g.replicas[0].listRecords(t.Context(), request)
+	require.NoError(t, err)
+	require.EqualValues(t, 91, page.Records[0].Sequence)
+}

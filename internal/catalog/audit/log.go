@@ -148,6 +148,9 @@ func (s *Service) findFirstOfNewest(reader state.Reader, count, ringEnd uint64) 
 			return next >= ringEnd && len(s.scanUserPage(reader, next, eraStart)) == 0 &&
 				scanPage(reader, administrativeRecords, next, eraStart) == nil
 		}))
+		if s.archiver != nil && s.archiver.loadArchive() == nil {
+			last = max(last, s.archiver.archive.findLastSequence(eraStart))
+		}
 	}
 	return last - min(count, last) + 1
 }

@@ -25,7 +25,7 @@ func (a *Archiver) releaseRecords(ctx context.Context) error {
 		releasedEnd, newest = archivedEnd.Get(reader), lastSequence.Get(reader)
 		return nil
 	}
-	// A new era releases nothing at first, because findFirstOfNewest searches the state for the previous one's end.
+	// A new era releases nothing at first, so that the default listing needs no archive.
 	err := a.service.database.ReadLocal(readCounters)
 	if err != nil || a.service.database.GetLocalLevel() < feature.Level3 || newest%block.RevisionStride < segmentLength-1 {
 		return err
