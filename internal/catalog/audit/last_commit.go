@@ -1,11 +1,15 @@
 package audit
 
-import "github.com/timbrel-animation/cowstore/internal/catalog/state"
+import (
+	"strings"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+)
 
 // maxSearchedRecordCount is part of the stored format.
 const maxSearchedRecordCount = 1024
 
-// FindLastCommitTime returns the time of the newest record that has a path, or 0 if there is none. If that record is
+// FindLastCommitTime returns the time of the newest record of a changed path, or 0 if there is none. If that record is
 // not among the newest, it returns the time of a later one.
 func FindLastCommitTime(reader state.Reader) (unixNanoseconds int64) {
 	newest := lastSequence.Get(reader)
@@ -20,7 +24,8 @@ func FindLastCommitTime(reader state.Reader) (unixNanoseconds int64) {
 		if record == nil {
 			record = records.Get(reader, newRecordKey(sequence))
 		}
-		if record.GetPath() != "" {
+		// Creating, removing and scheduling snapshots names a path, and changes no entry.
+		if record.GetPath() != "" && !strings.Contains(record.Action, "_snapshot") {
 			return record.Time
 		}
 		if record != nil {

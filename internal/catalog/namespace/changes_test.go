@@ -311,6 +311,9 @@ func TestTimeBeforeTheLastCommitOfLevel2IsRefused(t *testing.T) {
 	alice := newFixtureAtLevel(t, feature.Level2).newClient("alice")
 	lastTime := alice.requireCommit(newCreate("/a", 1)).CommitTime
 	require.NoError(t, alice.options.Database.RaiseLevel(alice.ctx, feature.Level3))
+	// Their audit records have a path, and are no commits.
+	alice.createSnapshot("/", "upgraded")
+	require.NoError(t, alice.removeSnapshot("/", "upgraded"))
 	for changeCount := range 2 {
 		_, err := alice.ListChanges(alice.ctx, &protocol.ListChangesRequest{Path: "/", SinceTime: &lastTime})
 		require.ErrorIs(t, err, errcode.Conflict)
