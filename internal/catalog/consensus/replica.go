@@ -46,9 +46,8 @@ type Replica struct {
 	leadership leadership
 	// isRunning is true from the start of Run until the node fails or stops.
 	isRunning bool
-	// flushTimer wakes Run at flushTime, for core.Engine.GetFlushDelay.
-	flushTimer *time.Timer
-	flushTime  time.Duration
+	// flushTime is when a timer wakes Run, for core.Engine.GetFlushDelay.
+	flushTime time.Duration
 }
 
 // Open loads a replica, which Run then starts. With an empty directory, it copies the catalog from options.Peers.
@@ -89,8 +88,6 @@ func Open(options Options) (*Replica, error) {
 // Run runs the replica until ctx ends, when it returns nil, or until its storage fails. It must be called once. After
 // it returns, the log is closed and the state machine is no longer in use.
 func (r *Replica) Run(ctx context.Context) error {
-	r.flushTimer = time.NewTimer(0)
-	defer r.flushTimer.Stop()
 	r.environment.start()
 	r.environment.workers.Go(r.probeSpace)
 	err := r.processInputs(ctx)
@@ -145,8 +142,6 @@ func (r *Replica) processInputs(ctx context.Context) error {
 			return nil
 		case <-r.inputs.ready:
 			inputs = r.inputs.takeAll(inputs)
-		case <-r.flushTimer.C:
-			inputs = r.inputs.takeAll(inputs)
 		case <-ticker.C:
 			// The tick comes last, so that no timeout expires while the message that resets it is in the queue.
 			inputs = append(r.inputs.takeAll(inputs), tick)
@@ -183,7 +178,8 @@ func (r *Replica) flushNode() error {
 	now := r.environment.Now()
 	if delay := r.node.GetFlushDelay(); delay > 0 && (r.flushTime <= now || now+delay < r.flushTime) {
 		r.flushTime = now + delay
-		r.flushTimer.Reset(delay)
+		// Resetting one timer would make the runtime scan its whole heap of timers.
+		time.AfterFunc(delay, func() { r.inputs.push(func() {}) })
 	}
 	r.isRunning = err == nil
 	r.setLeadership(r.node.GetServingTerm())

@@ -26,7 +26,7 @@ var (
 	sizePercent  = flag.Int("size-percent", 0, "share of the target's size and rates, or 0 for each test's own")
 	hasBlocks    = flag.Bool("blocks", false, "write and read blocks in the test of the overload too")
 	catalogCount = flag.Int("catalogs", 5, "number of catalog replicas")
-	proxyCount   = flag.Int("proxies", 0, "number of proxies, or 0 for a third of size-percent and one in each rack")
+	proxyCount   = flag.Int("proxies", 0, "number of proxies, or 0 for a sixth of size-percent and one in each rack")
 	// The hosts of journal/full-size-baseline.md passed 130,000 segments a second, of which a quarter carried no data.
 	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
 	proxyPacketRate = flag.Int("proxy-packet-rate", 0, "packet-rate of proxies, to which real blocks leave fewer")
@@ -58,7 +58,7 @@ func runWorkload(
 	synctest.Test(t, func(t *testing.T) {
 		test(t, startWorkload(startCluster(t, clusterSize{
 			clientCount: 100 * percent, serverCount: 12 * percent,
-			proxyCount: cmp.Or(*proxyCount, max(percent/3, rackCount)),
+			proxyCount: cmp.Or(*proxyCount, max(percent/6, rackCount)),
 			rateFactor: float64(percent) / 100, hasBlocks: hasBlocks,
 		}, newDisk)))
 	})
