@@ -66,7 +66,9 @@ func TestInitCreatesAClusterThatCanGrow(t *testing.T) {
 	t.Parallel()
 	site := installation{t, filepath.Join(t.TempDir(), "studio"), devcluster.AddressSet{}}
 	catalogNames := []string{"c1", "c2", "c3"}
-	initArguments := []string{"init", "--dir", site.directory, "--set", "retention=2d"}
+	// The default metrics port is not reserved, and may be allocated to a node of another test.
+	const metricsFlag = "--metrics-address=127.0.0.1:0"
+	initArguments := []string{"init", "--dir", site.directory, "--set", "retention=2d", metricsFlag}
 	for _, name := range catalogNames {
 		initArguments = append(initArguments, "--catalog", name+"="+site.allocateAddress())
 	}
@@ -82,7 +84,7 @@ func TestInitCreatesAClusterThatCanGrow(t *testing.T) {
 	for index, name := range catalogNames {
 		site.startNode("catalog", name)
 		server := fmt.Sprint("b", index)
-		runWithoutConfig(t, 0, "init", "block-server", server, "--dir", site.directory,
+		runWithoutConfig(t, 0, "init", "block-server", server, "--dir", site.directory, metricsFlag,
 			"--address", site.allocateAddress(), "--machine", server, "--store", "disk1", "--store", "disk2=1GiB")
 		site.startNode("block-server", server)
 	}
@@ -91,7 +93,7 @@ func TestInitCreatesAClusterThatCanGrow(t *testing.T) {
 	require.Equal(t, "retention=2d\n", site.runAsAdmin("config", "get", "retention"))
 
 	address := site.allocateAddress()
-	runWithoutConfig(t, 0, "init", "catalog", "c4", "--dir", site.directory, "--address", address)
+	runWithoutConfig(t, 0, "init", "catalog", "c4", "--dir", site.directory, "--address", address, metricsFlag)
 	site.startNode("catalog", "c4")
 	site.runAsAdmin("catalog", "add", "c4", address)
 	site.waitUntilHealthy(7)

@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"sync"
+
+	"golang.org/x/sys/unix"
 )
 
 // Nodes listen below the ephemeral ports, so that no outgoing connection takes a stopped node's port. Linux starts
@@ -46,12 +49,24 @@ func reserveAddress(address string) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return errors.Join(err, reservation.Close())
+	if err := probeTCPAddress(netip.MustParseAddrPort(address)); err != nil {
+		return errors.Join(fmt.Errorf("bind tcp %s: %w", address, err), reservation.Close())
 	}
 	reservations.Store(address, reservation)
-	return listener.Close()
+	return nil
+}
+
+// probeTCPAddress binds address as a listener would, but does not listen. A concurrently forked child has a copy of the
+// socket until its exec, and a listening copy would keep the node from binding.
+func probeTCPAddress(address netip.AddrPort) error {
+	descriptor, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	if err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1); err == nil {
+		err = unix.Bind(descriptor, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
+	}
+	return errors.Join(err, unix.Close(descriptor))
 }
 
 // ReserveAddresses reserves the addresses that another process, such as `dev up`, allocated to the nodes. It fails
