@@ -261,6 +261,8 @@ func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
 		cluster.CloneFile(base, "/clones", 10_000)
 		cluster.CloneFile(base, "/more-clones", 5000)
 		require.Zero(t, countCycles(), "15,000 roots delay the next cycle by 3 s")
-		cluster.WaitForSweep(cluster.GetStatus().ReleasedCycle + 1)
+		fullCycle := cluster.GetStatus().ReleasedCycle
+		time.Sleep(2 * time.Second)
+		require.Greater(t, cluster.GetStatus().ReleasedCycle, fullCycle, "the delay exceeds 3.5 s")
 	})
 }

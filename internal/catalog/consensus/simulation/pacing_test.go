@@ -57,7 +57,7 @@ func TestLoadedGroupSendsAboutOnePacketEachMillisecond(t *testing.T) {
 				sentRate, receivedRate, commits.total/commits.count, reads.total/reads.count)
 			require.Less(t, sentRate, maxSentRate)
 			require.Less(t, receivedRate, 1.5*maxSentRate)
-			require.Less(t, commits.total/commits.count, roundTrip+3*syncLatency+min(roundTrip, 4*time.Millisecond))
+			require.Less(t, commits.total/commits.count, roundTrip+3*syncLatency+roundTrip/2)
 			require.Less(t, reads.total/reads.count, roundTrip+3*time.Millisecond)
 		})
 	}

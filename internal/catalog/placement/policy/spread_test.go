@@ -10,32 +10,29 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// measureRepairOverlap plans the repair of one machine. It returns the most partitions that one store receives, and the
-// number of stores that both receive and supply.
-func (m *model) measureRepairOverlap(machine string) (maxReceivedCount, overlapCount int) {
-	m.stopStores(m.RepairDelay, func(store *Store) bool { return store.Machine == machine })
-	receivedCounts, isSource := map[block.StoreID]int{}, map[block.StoreID]bool{}
-	for _, replacement := range ComputePlan(&m.Cluster, m.random).Replacements {
-		receivedCounts[replacement.New]++
-		for _, member := range m.Partitions[replacement.Partition-1].Members {
-			isSource[member.Store.ID] = true
-		}
-	}
-	for id := range receivedCounts {
-		if isSource[id] {
-			overlapCount++
-		}
-	}
-	return slices.Max(slices.Collect(maps.Values(receivedCounts))), overlapCount
-}
-
 func TestEachDiskOfALargeClusterTakesOnePartInARepair(t *testing.T) {
 	m := newBalancedModel(t, 150, 12, 15)
 	m.upload(20)
-	maxReceivedCount, overlapCount := m.measureRepairOverlap("machine-7")
-	require.Equal(t, 1, maxReceivedCount)
-	// Of the 384 destinations, some supply a partition that is too small to count.
-	require.Less(t, overlapCount, 384/20)
+	m.stopStores(m.RepairDelay, func(store *Store) bool { return store.Machine == "machine-7" })
+	receivedBytes, suppliedBytes := map[block.StoreID]int64{}, map[block.StoreID]int64{}
+	for _, replacement := range ComputePlan(&m.Cluster, m.random).Replacements {
+		partition := m.Partitions[replacement.Partition-1]
+		require.NotContains(t, receivedBytes, replacement.New)
+		receivedBytes[replacement.New] = partition.Bytes
+		for _, member := range partition.Members {
+			suppliedBytes[member.Store.ID] += partition.Bytes
+		}
+	}
+	require.Len(t, receivedBytes, 384)
+	overlapCount := 0
+	for id, size := range receivedBytes {
+		// Each of two sources reads half of a partition, and measureRepairWork rounds a quarter of size down to 0.
+		require.LessOrEqual(t, suppliedBytes[id], size/2, "store=%d", id)
+		if suppliedBytes[id] > 0 {
+			overlapCount++
+		}
+	}
+	require.LessOrEqual(t, overlapCount, len(receivedBytes)/50)
 }
 
 func TestNewPartitionsOfAStoreHaveManyPeers(t *testing.T) {
