@@ -81,3 +81,30 @@ A reader who wrote none of these changes asked of each whether it is as strict a
 | The overload test ignores its first 1.5 s | Weaker than needed. The original workload still has 4,640 timely commits in its first 2 s, against 4,000 required. Only its bound of 800 commits in progress fails, at 2,046, because the initial window is 2,048 [by design](credit-windows.md) | The original throughput in both halves of the run; at most the initial window from the start, and 800 after 1.5 s |
 | The simulated operator always forces | As strict as v0.3.0, where each removal had that effect, but the default path, with its waits for pings, never ran in the simulation | It forces only after an unforced request has failed. 20 seeds pass. The oracle still excuses a read that an unforced removal made fail |
 | History runs set `retained_quota_factor` out of reach | As strict as before: any refusal that current versions do not explain is still a violation. Allowing those that name the setting would be weaker. The limit itself is checked only by `retained_bytes_test.go` and the CLI's test, without faults | unchanged |
+
+## Second reading of all changed tests
+
+Another reader went through the removed lines of the 79 test files that had changed since dc684ffe. Changes that only follow a new signature or lower a limit are not listed.
+
+| change | verdict | now |
+| --- | --- | --- |
+| The simulated operator resumes collection while a proxy is down | The old condition was wrong: the guide requires only the block servers. It is the operator's precondition, and no assertion changed | unchanged |
+| `TestLargeCycleDelaysTheNextPeriodicOne` times a full pass | Weaker: 4 ± 1 cycles had bounded the delay on both sides, and the new test only from below | The next cycle is released from 1.5 to 3.5 s after the sweep |
+| A repair's destinations may overlap its sources on 18 disks, not 0 | Weaker than needed. 0 does not hold, because the planner rounds small reads down, but there are 7, and their bytes were unchecked | At most 7, each of which reads at most a quarter of what it writes |
+| A paced commit may take up to another round trip | Weaker, for a deliberate trade: 0.70 packets a millisecond, where the limit was 1.1. At a round trip of 2 ms it takes 5.8 ms, and the limit had gone from 5 to 7 | Half a round trip, so 6 ms. **5 ms is not restored** |
+| The simulation at full size has 33 proxies, not 16 | Half the load for each proxy. It is stricter otherwise: recovery in 2 s instead of 3, a start at the full load, a third of the racks, and no running server declared down | unchanged; `-proxies 16` was not run again |
+| The test of a lagging follower is replaced | Stricter: no read above 80 ms, where 249 could exceed 100 ms, and a silent follower is added | unchanged |
+| Three tests of screened commits run only at level 2 | Level 3 has no screening. Its read limit has tests at both levels, and one with a concurrent commit | unchanged |
+| Collection tests purge a file to have its family marked whole | They follow the design, in which a write alone no longer does that, and assert so | unchanged |
+| The tests of the processor queue, of level 1's writers and of `findOutageStart` are deleted | Their code is deleted too. The readers of the old formats are still tested | unchanged |
+
+## Two races for a port
+
+A test cluster once found a metrics port in use. Without its log, which of these it met, if either, is unknown.
+
+- **The probe listened.** A child that another test forks has a copy of the probe's socket until its exec, and the node cannot bind meanwhile. Allocating and at once listening, 200 times beside four forking goroutines, failed in 6 of 6 runs.
+  The probe now only binds, with `SO_REUSEADDR`, which detects a listener and excludes none: 0 of 10 runs fail.
+- **`TestInitCreatesAClusterThatCanGrow` ran seven nodes on their default metrics ports,** 2,000 above their own and so mostly in the allocated range, without a reservation. They now use port 0.
+  Reserving each node's default port and using it for metrics was rejected: test clusters would then not notice if `metrics_address` were ignored.
+
+The ports of a `dev up` cluster are still unreserved once that command has exited, so another cluster can take those of a stopped node. Tests that stop such nodes reserve the ports themselves.
