@@ -60,3 +60,11 @@ accepts only 40 ms on its retries, which a full closed loop never offers. The la
 | 40; 150 ms, applied only after 8 refusals in a second | 1.0 and 6.6 s | mean 69.0, **61** to 75 in 24 |
 
 280 ms looks better overall, and is not adopted yet, because that test's margin is only two standard deviations and may shrink. It needs a measurement with less variance first.
+
+That test failed 1% to 2% of its runs by that distribution, also before these changes (mean 69.3, standard deviation 2.8). A longer run is no remedy: **over 16 and 24 s the goodput is only 62.4 and 61.7,** because the disks
+serve 70 reads a second of which 20 are late. Marking operations that waited in the client as late gave 71.6, promoting no retry 70.1, and shorter delays for puts 71.2, each with the same spread or more in 10 runs of 8 s. The test now applies its bounds to the mean of four runs.
+
+## On one machine
+
+With 500 clients, 30 servers and 2 proxies on 4 cores of a busy 32-core VM, goodput at 2 and 5 times the peak was 101% and 114%, 134% and 106%, and 79% and 75%, where 70% is required. **A mild overload still starts badly:** in
+the first 5 s at 1.3 times the peak it was 42%. The cause is not established. By the code, the window starts wide and the first refusal takes 1 s.

@@ -72,3 +72,5 @@ Rejected by reasoning: adding the data too, which is in the leaf's partition onl
 
 - `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.
 - A writer's reads of its base load nodes singly.
+- **Busy clients are still slower than in v0.3.0.** With 6 servers and 16 clients on 6 cores of a VM at a load of 60, three alternating pairs gave 681, 525 and 403 publishes/s against 797, 711 and 551. The CPU time for each was 6.7, 8.3 and 8.8 ms against 6.5, 6.7 and 7.3, of which the proxies took 0.5 to 0.8.
+  That machine was too busy to say more. Profiles of the client and the servers are flat: a quarter to a third is system calls, and no function has over 5%.

@@ -42,7 +42,21 @@ func (c *cluster) computeGoodput(latencyLog string, startTime time.Time) map[str
 	return rates
 }
 
+// The goodput of one run has a standard deviation of 4%, so the bounds apply to a mean.
 func TestOverloadedClusterHoldsItsPeakAndRecovers(t *testing.T) {
+	const runCount = 4
+	var publishRate, readRate float64
+	for range runCount {
+		goodput := measureOverload(t)
+		publishRate, readRate = publishRate+goodput["publish"]/runCount, readRate+goodput["read"]/runCount
+	}
+	t.Logf("mean of run_count=%d: publishes/s=%.2f reads/s=%.1f", runCount, publishRate, readRate)
+	assert.Greater(t, publishRate+readRate, 0.9*peakRate*(1+readsPerPublish))
+	assert.Greater(t, publishRate, 0.9*peakRate)
+}
+
+// measureOverload returns the result of computeGoodput on a new cluster, which must also recover.
+func measureOverload(t *testing.T) (goodput map[string]float64) {
 	runCluster(t, func(t *testing.T, c *cluster) {
 		c.duration = max(c.duration, 8*time.Second)
 		startTime, timeout := chooseStartTime(), latencyLimits["publish"]
@@ -58,8 +72,7 @@ func TestOverloadedClusterHoldsItsPeakAndRecovers(t *testing.T) {
 		overload := newStudioOptions(*overloadRate, startTime, c.duration)
 		overload.ClientCount, overload.LatencyLog = *clientCount, &latencyLog
 		c.runBench("farm", overload, cowstore.WithTimeout(timeout))
-		goodput := c.computeGoodput(latencyLog.String(), startTime)
-		assert.Greater(t, goodput["publish"]+goodput["read"], 0.9*peakRate*(1+readsPerPublish))
-		assert.Greater(t, goodput["publish"], 0.9*peakRate)
+		goodput = c.computeGoodput(latencyLog.String(), startTime)
 	})
+	return goodput
 }
