@@ -61,7 +61,8 @@ With one timer for each 10 ms it takes 3%. The rest of the profile is flat. All 
 ## Blocks, partitions and restarts
 
 The network later got TCP's backoff and timeouts, the time of handshakes, and hosts that reboot. With `-blocks`, and in two new tests, each operation also moves 512 bytes through the production block path.
-That costs about 12 CPU minutes at full size, so CI runs those two at a twentieth. The main test makes up for its new first phase by requiring the limits after 2 s instead of 3.
+That costs about 12 CPU minutes at full size, so CI runs those two at a twentieth. The main test requires the limits after 2 s instead of 3, and starts at a quarter of the load.
+One timer that consensus reset every round made the runtime scan the whole heap again, for 9% of the CPU time. It is now created anew.
 
 | at full size, 33 proxies, one run each | failed | within the limits |
 | --- | --- | --- |

@@ -67,7 +67,8 @@ func runWorkload(
 func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 	require.Contains(t, faults, *faultName)
 	runWorkload(t, 100, *hasBlocks, storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
-		start := w.runPhase("all clients start", *recoverySeconds, 1)
+		// The tests of outages start at the whole load, which takes longer to simulate.
+		start := w.runPhase("all clients start", *recoverySeconds, 0.25)
 		steady := w.runPhase("steady", 1, 1)
 		// The operations that are in flight at the fault belong to this phase.
 		beforeFault := w.runPhase("before fault", 1, 1)
