@@ -2,7 +2,6 @@ package mount
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"slices"
 	"syscall"
@@ -18,7 +17,7 @@ const (
 	// attributeTimeout can be long, because GETATTR has no newer information than the kernel: it is LOOKUP that refreshes
 	// an inode.
 	attributeTimeout = time.Second
-	// refreshTimeout bounds the wait for the attributes of a directory.
+	// refreshTimeout bounds the wait for the attributes of the mount point, and for a relocation before a GETATTR.
 	refreshTimeout = time.Second
 	// sectorSize is the unit of st_blocks.
 	sectorSize = 512
@@ -44,10 +43,13 @@ func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *f
 func (h *attributeHandler) fillAttributes(in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := h.inodes.getInode(in.NodeId)
 	if n.isDirectory() {
-		ctx, cancel := context.WithTimeout(h.ctx, refreshTimeout)
+		ctx, cancel := h.newAccessContext(in.NodeId, 0)
 		defer cancel()
-		// After an error the old attributes apply, because a mount point must answer during an outage.
-		_ = h.refreshDirectory(ctx, n)
+		// A shared mount's kernel checks permissions against the reply. Only the mount point, which must answer during an
+		// outage, reports old attributes.
+		if err := h.refreshDirectory(ctx, n); isTransient(err) && in.NodeId != fuse.FUSE_ROOT_ID {
+			return h.convertError(err)
+		}
 	}
 	subject := h.getSubject(in.NodeId)
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {

@@ -47,8 +47,6 @@ type kernelInode struct {
 	info cowstore.FileInfo
 	// refreshedAt is when info was last read from the catalog.
 	refreshedAt time.Time
-	// isFromCache means that the cache of directories answered that read.
-	isFromCache bool
 	// commitCount counts this inode's changes to the catalog.
 	commitCount uint64
 	provenance  provenance
@@ -104,7 +102,6 @@ type directoryState struct {
 
 func (v *volume) newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
 	n := &kernelInode{kind: kind, fileType: info.Type, info: info, refreshedAt: time.Now()}
-	n.isFromCache = info.WriteAccess.IsUnknown
 	n.save = save.NewFile(saveEnvironment{v, n}, v.processes)
 	n.identity.Store(info.Identity)
 	return n

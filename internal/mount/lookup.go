@@ -155,7 +155,7 @@ func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
 	if !entry.ChangedTime.Equal(n.info.ChangedTime) {
 		n.directory.entriesChangedAt = time.Time{}
 	}
-	n.isFromCache, entry.WriteAccess = entry.WriteAccess.IsUnknown, n.selectWriteAccess(entry)
+	entry.WriteAccess = n.selectWriteAccess(entry)
 	n.info, n.refreshedAt = entry, time.Now()
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"strings"
 	"syscall"
-	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -17,8 +16,6 @@ const (
 	changeEntries = unix.W_OK | unix.X_OK
 	// executeFlag is __FMODE_EXEC, which marks the OPEN of an execve.
 	executeFlag = 0x20
-	// searchPermissionTimeout is how long lookups in an uncached directory rely on its execute bit.
-	searchPermissionTimeout = 100 * time.Millisecond
 )
 
 // permissionFilter enforces the owner's mode bits on a mount that admits no other user. A shared mount leaves that to
@@ -31,7 +28,8 @@ func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64,
 		return nil
 	}
 	n := f.inodes.getInode(inodeID)
-	if n.needsCurrentMode(mask) && !f.processes.CanOverrideMode(int(header.Pid)) {
+	// A call can reach a directory without a LOOKUP, so its known mode may be outdated.
+	if n.isDirectory() && !f.processes.CanOverrideMode(int(header.Pid)) {
 		ctx, cancel := f.newAccessContext(inodeID, mask)
 		defer cancel()
 		// The handler reports any other error.
@@ -53,18 +51,6 @@ func (v *volume) newAccessContext(inodeID uint64, mask uint32) (context.Context,
 		return context.WithTimeout(v.ctx, refreshTimeout)
 	}
 	return context.WithCancel(v.ctx)
-}
-
-// needsCurrentMode reports whether a check of mask must first ask the catalog, because a call can reach a directory
-// without a LOOKUP. Only a permitted search of an uncached directory relies on a recent mode.
-func (n *kernelInode) needsCurrentMode(mask uint32) bool {
-	if !n.isDirectory() {
-		return false
-	}
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	return mask != unix.X_OK || n.info.Mode&unix.S_IXUSR == 0 || n.isFromCache ||
-		time.Since(n.refreshedAt) > searchPermissionTimeout
 }
 
 // serveIfPermitted runs handle if the thread has the access in mask to the request's inode.

@@ -128,3 +128,21 @@ func (m *mount) runDuringOutage(role string, run func()) {
 	require.NoError(m.t, m.cluster.Up(m.t.Context()))
 	m.cluster.WaitUntilHealthy(m.t)
 }
+
+// On a shared mount the kernel checks a search against these attributes, so outdated ones would admit a user.
+func TestOutageReportsNoOutdatedDirectoryMode(t *testing.T) {
+	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=4s")
+	m.putContent("shot/scene", "")
+	directory := m.openFile("shot", os.O_RDONLY)
+	require.NoError(t, os.Chmod(m.startPeer().getPath("shot"), 0o700))
+	m.runDuringOutage(devcluster.RoleCatalog, func() {
+		// The relocator's poll may have read the new mode.
+		if info, err := directory.Stat(); err == nil {
+			require.Equal(t, os.FileMode(0o700), info.Mode().Perm())
+		} else {
+			require.ErrorIs(t, err, unix.EIO)
+		}
+		_, err := os.Stat(m.directory)
+		require.NoError(t, err)
+	})
+}

@@ -2,6 +2,8 @@ package mount_test
 
 import (
 	"os"
+	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,6 +15,7 @@ func TestModeBits(t *testing.T) {
 		"a read-only file":                  testReadOnlyFile,
 		"a working directory's remote mode": testWorkingDirectoryMode,
 		"mknod of a regular file":           testMknodOfRegularFile,
+		"a busy directory's execute bit":    testSearchOfBusyWorkingDirectory,
 	})
 }
 
@@ -62,4 +65,17 @@ func testMknodOfRegularFile(t *testing.T, m *mount) {
 	require.ErrorIs(t, unix.Mknod(m.getPath("file"), unix.S_IFREG|0o600, 0), unix.EEXIST)
 	require.EqualValues(t, unix.S_IFREG|0o600, m.statName("file").Mode)
 	require.Empty(t, m.getContent("file"))
+}
+
+// Each chmod keeps the directory busy, so the mount has no copy of it.
+func testSearchOfBusyWorkingDirectory(t *testing.T, m *mount) {
+	const roundCount = 10
+	m.putContent("shot/scene", "")
+	require.Equal(t, strings.Repeat("OK\nEACCES\nEACCES\n", roundCount), m.runWithoutOverride(`
+os.chdir("shot")
+for mode in [0o700, 0o600] * `+strconv.Itoa(roundCount)+`:
+    os.chmod("`+m.startPeer().getPath("shot")+`", mode)
+    print_errno(os.stat, "scene")
+    if mode == 0o600:
+        print_errno(os.stat, "absent")`)+"\n")
 }
