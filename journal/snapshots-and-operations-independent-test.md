@@ -43,7 +43,7 @@ each difference and name no absent path. The scripts are not in the repository.
 | A spreadsheet cell `"/srv/d1, /srv/d2"` became one store, and `/srv/d2#old` kept what the deployment guide's loops drop as a comment | both are refused |
 | `repair limit 100Mb/s` meant bytes | refused as ambiguous |
 | A purged version in `restore -r` got a hint about destinations | fixed, without a test |
-| `verify` omits a snapshot's version just after `purge` | [open](bugs/bug-snapshots-1-verify-omits-version-after-purge.md) |
+| `verify` omits a snapshot's version just after `purge` | [fixed](bugs/bug-snapshots-1-verify-omits-version-after-purge.md) |
 
 ## Surprises that were left
 

@@ -195,28 +195,3 @@ func (w *snapshotWalk) addSnapshots(names []string, directories []uint64, firstI
 	}
 	return true
 }
-
-// listHeldVersions reads the held versions of the whole cluster. The page token is the next key.
-func (s *Service) listHeldVersions(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
-	root, err := limits.CleanPath(request.Path)
-	if err != nil {
-		return nil, err
-	}
-	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
-		var page listPage
-		examinedCount := 0
-		for key, held := range heldVersions.Scan(reader, request.PageToken, nil) {
-			if held.NewestVersion != 0 {
-				continue
-			}
-			version := ^key.Uint64(1)
-			row := versions.Get(reader, state.NewKey(version))
-			examinedCount++
-			if examinedCount > maxExaminedChangeCount || limits.ContainsPath(root, row.Path) && !page.addFile(row.Path,
-				&protocol.FileInfo{Inode: row.Inode, Version: version, Root: getRoot(reader, row.Family, version)}) {
-				return &protocol.ListResponse{Files: page.files, NextPageToken: key}, nil
-			}
-		}
-		return &protocol.ListResponse{Files: page.files}, nil
-	})
-}

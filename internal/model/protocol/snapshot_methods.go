@@ -10,7 +10,7 @@ var (
 	ScheduleSnapshots = rpc.NewMethod[ScheduleSnapshotsRequest, CommitResult](412, "ScheduleSnapshots", rpc.RoleUser)
 )
 
-// ListHeldVersions is ListVersions for the versions that only snapshots keep, each at its last path, by inode.
+// ListHeldVersions is ListVersions for the versions that only snapshots keep, each at its last path.
 var ListHeldVersions = rpc.NewMethod[ListRequest, ListResponse](417, "ListHeldVersions", rpc.RoleAdmin)
 
 // Methods that read the past, which every catalog replica serves.
