@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -52,14 +53,38 @@ func (a *application) downloadBackup(ctx context.Context, cluster *connection.Co
 		return err
 	}
 	client := backup.Client{Caller: cluster.Caller, Timeout: a.timeout}
-	download := func(output io.Writer) error { return client.Download(ctx, address, isUnconfirmed, output) }
+	var missing []*protocol.AuditRange
+	download := func(output io.Writer) (err error) {
+		if missing, err = client.Download(ctx, address, isUnconfirmed, output); len(missing) > 0 {
+			fmt.Fprintf(a.stderr, "warning: the backup lacks the audit records with sequences %s, "+
+				"which no running replica can read.\n", formatAuditRanges(missing))
+		}
+		return err
+	}
 	if path == streamArgument {
 		return download(a.stdout)
 	}
 	if err := atomicfile.Save(path, download); err != nil {
 		return err
 	}
-	return a.printMessage(map[string]any{"path": path, "confirmed": !isUnconfirmed}, "Wrote %s.", path)
+	report := map[string]any{"path": path, "confirmed": !isUnconfirmed}
+	return a.printMessage(addMissingAuditRanges(report, missing), "Wrote %s.", path)
+}
+
+func formatAuditRanges(ranges []*protocol.AuditRange) string {
+	var texts []string
+	for _, sequences := range ranges {
+		texts = append(texts, fmt.Sprintf("%d to %d", sequences.First, sequences.Last))
+	}
+	return strings.Join(texts, ", ")
+}
+
+// addMissingAuditRanges adds no key to report if missing is empty.
+func addMissingAuditRanges(report map[string]any, missing []*protocol.AuditRange) map[string]any {
+	if len(missing) > 0 {
+		report["missing_audit_ranges"] = missing
+	}
+	return report
 }
 
 func findLeaderAddress(ctx context.Context, cluster *connection.Connection) (string, error) {
@@ -174,14 +199,14 @@ func (a *application) printBackupStatus(
 }
 
 func newBackupReport(status *protocol.BackupStatus) map[string]any {
-	return map[string]any{
+	return addMissingAuditRanges(map[string]any{
 		"directory":          status.Schedule.GetDirectory(),
 		"interval_seconds":   time.Duration(status.Schedule.GetInterval()).Seconds(),
 		"keep":               status.Schedule.GetKeepCount(),
 		"newest_path":        status.Newest.GetPath(),
 		"newest_age_seconds": time.Duration(status.Age).Seconds(),
 		"failure":            status.Failure,
-	}
+	}, status.Newest.GetMissingAuditRanges())
 }
 
 func formatBackupStatus(status *protocol.BackupStatus) [][]string {
@@ -198,6 +223,9 @@ func formatBackupStatus(status *protocol.BackupStatus) [][]string {
 		rows = append(rows, []string{"Newest:", status.Newest.Path}, []string{
 			"Age:", units.FormatDuration(time.Duration(status.Age)),
 		})
+	}
+	if missing := status.Newest.GetMissingAuditRanges(); len(missing) > 0 {
+		rows = append(rows, []string{"Missing audit records:", formatAuditRanges(missing)})
 	}
 	if status.Failure != "" {
 		rows = append(rows, []string{"Failure:", status.Failure})

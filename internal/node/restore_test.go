@@ -47,7 +47,8 @@ func TestRestoreOmitsCommandsThatAWitnessContradicts(t *testing.T) {
 		Client: backup.Client{Caller: network.NewCaller(rpc.Peer{Role: rpc.RoleAdmin}), Timeout: time.Minute},
 	}
 	var content bytes.Buffer
-	require.NoError(t, options.Client.Download(t.Context(), "node", true, &content))
+	_, err = options.Client.Download(t.Context(), "node", true, &content)
+	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(options.BackupPath, content.Bytes(), 0o600))
 
 	options.Client.Caller = network.NewCaller(rpc.Peer{Role: rpc.RoleServer})

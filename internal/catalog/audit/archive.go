@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -187,13 +188,18 @@ func (a *archive) findLastSequence(end uint64) uint64 {
 }
 
 // readPage implements protocol.ReadAuditArchive.
-func (a *archive) readPage(first uint64, maxCount int) (page *protocol.AuditArchivePage, err error) {
+func (a *archive) readPage(request *protocol.ReadAuditArchiveRequest) (page *protocol.AuditArchivePage, err error) {
 	page = &protocol.AuditArchivePage{EndSequence: a.getEnd()}
 	for _, stored := range a.listSegments() {
-		if stored.index >= first/segmentLength {
-			if page.Records, err = a.readSegment(stored, first, maxCount); err != nil || len(page.Records) > 0 {
-				break
-			}
+		if stored.index < request.FirstSequence/segmentLength {
+			continue
+		}
+		page.Records, err = a.readSegment(stored, request.FirstSequence, int(request.MaxCount))
+		if err != nil && request.SkipsUnreadable {
+			slog.Error("skipping an unreadable file of the audit archive", "error", err)
+			page.HasSkipped, err = true, nil
+		} else if err != nil || len(page.Records) > 0 {
+			break
 		}
 	}
 	size := 0

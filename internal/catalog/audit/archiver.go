@@ -138,7 +138,7 @@ func (a *Archiver) serveArchive(
 	if err := a.loadArchive(); err != nil {
 		return nil, err
 	}
-	return a.archive.readPage(request.FirstSequence, int(request.MaxCount))
+	return a.archive.readPage(request)
 }
 
 // listVoters begins with nil, which stands for this replica.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/binary"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 
@@ -36,33 +35,69 @@ func (s *Service) FindExportEnd(reader state.Reader, hasLaterCommands bool) (end
 	return end
 }
 
-// WriteExport writes the newest archived records in [first, end). It stops at one that no replica serves, and only
-// logs that, because the backup of the files must not fail with the archive.
-func (s *Service) WriteExport(ctx context.Context, output io.Writer, first, end uint64) error {
+// WriteExport writes the newest archived records in [first, end). It returns the ranges that no replica serves, instead
+// of an error, because the backup of the files must not fail with the archive. If the last range reaches end, the next
+// export continues at its start.
+func (s *Service) WriteExport(
+	ctx context.Context, output io.Writer, first, end uint64,
+) (missing []*protocol.AuditRange, _ error) {
 	_ = s.archiver.loadArchive() // fetchPage then asks the other replicas.
 	if segments := s.archiver.archive.listSegments(); len(segments) > maxExportedSegmentCount {
 		first = max(first, segments[len(segments)-maxExportedSegmentCount].index*segmentLength)
 	}
+	source := exportSource{archiver: s.archiver, voters: s.archiver.listVoters()}
 	for first < end {
-		records, err := s.archiver.fetchPage(ctx, first, end, segmentLength)
-		if err != nil {
-			slog.Error("the catalog backup lacks archived audit records", "error", err)
+		records, hasGap := source.fetchPage(ctx, first, end)
+		if records = trimPage(records, end); len(records) == 0 {
+			if hasGap {
+				missing = append(missing, &protocol.AuditRange{First: max(first, 1), Last: end - 1})
+			} else {
+				first = end
+			}
 			break
 		}
-		if records = trimPage(records, end); len(records) == 0 {
-			first = end
-			break
+		if hasGap && records[0].Sequence > max(first, 1) {
+			missing = append(missing, &protocol.AuditRange{First: max(first, 1), Last: records[0].Sequence - 1})
 		}
 		encoded, err := proto.Marshal(&protocol.AuditArchivePage{Records: records})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if _, err := output.Write(append(binary.BigEndian.AppendUint64(nil, uint64(len(encoded))), encoded...)); err != nil {
-			return err
+			return nil, err
 		}
 		first = records[len(records)-1].Sequence + 1
 	}
-	return binary.Write(output, binary.BigEndian, []uint64{0, first})
+	return missing, binary.Write(output, binary.BigEndian, []uint64{0, first})
+}
+
+// exportSource reads the voters' archives for one export.
+type exportSource struct {
+	archiver *Archiver
+	// voters omits those that gave no response at an earlier gap, so that not every gap costs their timeouts.
+	voters           []*protocol.CatalogReplica
+	hasOmittedVoters bool
+}
+
+// fetchPage returns the oldest records from first on that any voter can read. hasGap means that older ones may exist.
+func (e *exportSource) fetchPage(ctx context.Context, first, end uint64) (oldest []*protocol.AuditRecord, hasGap bool) {
+	request := &protocol.ReadAuditArchiveRequest{FirstSequence: first, MaxCount: segmentLength, SkipsUnreadable: true}
+	var respondingVoters []*protocol.CatalogReplica
+	for _, voter := range e.voters {
+		page, err := e.archiver.readArchive(ctx, voter, request)
+		if err != nil {
+			continue
+		}
+		if !page.HasSkipped && (len(page.Records) > 0 || page.EndSequence >= end) {
+			return page.Records, false
+		}
+		if len(page.Records) > 0 && (len(oldest) == 0 || page.Records[0].Sequence < oldest[0].Sequence) {
+			oldest = page.Records
+		}
+		respondingVoters, hasGap = append(respondingVoters, voter), hasGap || page.HasSkipped
+	}
+	e.hasOmittedVoters, e.voters = e.hasOmittedVoters || len(respondingVoters) < len(e.voters), respondingVoters
+	return oldest, hasGap || e.hasOmittedVoters
 }
 
 // readExport passes each encoded page to readPage, which consumes it. It reads no byte after the export.

@@ -31,6 +31,8 @@ type download struct {
 	idleDeadline atomic.Int64
 	readChunk    func() ([]byte, error, bool)
 	stop         func()
+	// result is complete once readChunk has no more chunks.
+	result protocol.ReadBackupResponse
 }
 
 // close accepts a nil d.
@@ -58,7 +60,9 @@ func (s *Service) startDownload(ctx context.Context, request *protocol.ReadBacku
 		err := s.readContent(ctx, request.IsUnconfirmed, func(reader state.Reader, commands [][]byte) error {
 			content := backupContent{reader: reader, commands: commands, observeStep: func(int) error { return nil }}
 			// The download outlasts its first request.
-			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, content), output.Flush())
+			missing, err := s.writeBackup(context.WithoutCancel(ctx), output, content)
+			started.result.MissingAuditRanges = missing
+			return cmp.Or(err, output.Flush())
 		})
 		if err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			yield(nil, err)
@@ -103,7 +107,7 @@ func (s *Service) takeDownload(ctx context.Context, request *protocol.ReadBackup
 
 func (s *Service) handleRead(
 	ctx context.Context, request *protocol.ReadBackupRequest, _ []byte,
-) (*protocol.Empty, *buffer.Buffer, error) {
+) (*protocol.ReadBackupResponse, *buffer.Buffer, error) {
 	current, err := s.takeDownload(ctx, request)
 	if err != nil {
 		return nil, nil, err
@@ -111,7 +115,7 @@ func (s *Service) handleRead(
 	chunk, err, hasChunk := current.readChunk()
 	if err != nil || !hasChunk {
 		current.close()
-		return nil, nil, err
+		return &current.result, nil, err
 	}
 	payload := buffer.Get(len(chunk))
 	copy(payload.Bytes, chunk)
@@ -146,19 +150,22 @@ type Client struct {
 
 // Download writes to output a backup that has every commit acknowledged before the call. That requires the
 // leader's address. With isUnconfirmed, it instead writes whatever the replica at address has.
-func (c Client) Download(ctx context.Context, address string, isUnconfirmed bool, output io.Writer) error {
+// It returns the ranges of archived audit records that the backup lacks.
+func (c Client) Download(
+	ctx context.Context, address string, isUnconfirmed bool, output io.Writer,
+) ([]*protocol.AuditRange, error) {
 	request := &protocol.ReadBackupRequest{Download: sched.System.Uint64(), IsUnconfirmed: isUnconfirmed}
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, c.Timeout)
-		_, chunk, err := protocol.ReadBackup.CallWithPayload(requestContext, c.Caller, address, request, nil)
+		response, chunk, err := protocol.ReadBackup.CallWithPayload(requestContext, c.Caller, address, request, nil)
 		cancel()
 		if err != nil || chunk == nil {
-			return err
+			return response.GetMissingAuditRanges(), err
 		}
 		byteCount, err := output.Write(chunk.Bytes)
 		chunk.Release()
 		if err != nil {
-			return err
+			return nil, err
 		}
 		request.Offset += uint64(byteCount)
 	}

@@ -54,7 +54,10 @@ func (c backupContent) getVersion() byte {
 	return formatVersion
 }
 
-func (s *Service) writeBackup(ctx context.Context, output io.Writer, content backupContent) error {
+// writeBackup returns the ranges of archived audit records that it could not read.
+func (s *Service) writeBackup(
+	ctx context.Context, output io.Writer, content backupContent,
+) (missing []*protocol.AuditRange, _ error) {
 	version, exportEnd := content.getVersion(), uint64(0)
 	if s.options.Audit != nil {
 		exportEnd = s.options.Audit.FindExportEnd(content.reader, len(content.commands) > 0)
@@ -63,27 +66,31 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, content bac
 		version += exportVersionOffset
 	}
 	if _, err := output.Write(append([]byte(fileMagic), version)); err != nil {
-		return err
+		return nil, err
 	}
 	header := &protocol.BackupHeader{
 		ClusterId: s.options.ClusterID, Revision: content.reader.Revision() + uint64(len(content.commands)),
 		CreatedTime: s.options.Scheduler.WallTime().UnixNano(), ParentName: content.parentName,
 	}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
-		return err
+		return nil, err
 	}
 	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	stream := observedStream{compressor.Write, content.observeStep}
 	if exportEnd > 0 {
-		err = s.options.Audit.WriteExport(ctx, stream, content.exportStart, exportEnd)
+		missing, err = s.options.Audit.WriteExport(ctx, stream, content.exportStart, exportEnd)
+	}
+	for _, sequences := range missing {
+		s.options.Logger.Error("the catalog backup lacks archived audit records",
+			"first_sequence", sequences.First, "last_sequence", sequences.Last)
 	}
 	if err == nil {
 		err = content.writeStream(stream)
 	}
-	return cmp.Or(err, compressor.Close())
+	return missing, cmp.Or(err, compressor.Close())
 }
 
 func (c backupContent) writeStream(output io.Writer) error {

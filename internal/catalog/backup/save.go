@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
@@ -35,20 +36,22 @@ func (s *Service) saveBackup(
 		return pacer.Pause(ctx)
 	}}
 	if parent := newestTable.Get(reader, singletonKey); parent != nil && state.GetLevel(reader) >= feature.Level3 {
-		isSaved, err := s.saveIncrement(ctx, written.Path, content, filepath.Base(parent.Path), schedule.KeepCount)
+		isSaved, err := s.saveIncrement(ctx, written, content, parent, schedule.KeepCount)
 		if isSaved || ctx.Err() != nil {
 			return written, err
 		} else if err != nil {
 			s.options.Logger.Warn("writing a full catalog backup in place of an incremental one", "error", err)
 		}
 	}
-	return written, s.saveContent(ctx, written.Path, content)
+	return written, s.saveContent(ctx, written, content)
 }
 
 func (s *Service) saveIncrement(
-	ctx context.Context, path string, content backupContent, parentName string, keepCount uint32,
+	ctx context.Context, written *protocol.BackupRecord, content backupContent, parent *protocol.BackupRecord,
+	keepCount uint32,
 ) (isSaved bool, err error) {
-	chain, err := openChain(filepath.Dir(path), parentName, s.options.ClusterID)
+	parentName := filepath.Base(parent.Path)
+	chain, err := openChain(filepath.Dir(written.Path), parentName, s.options.ClusterID)
 	defer chain.close()
 	if err != nil || !chain.canGrow(keepCount) {
 		return false, err
@@ -59,13 +62,21 @@ func (s *Service) saveIncrement(
 		}
 	}
 	content.parentName, content.chain = parentName, chain.contents
-	err = s.saveContent(ctx, path, content)
-	return err == nil, err
+	if err := s.saveContent(ctx, written, content); err != nil {
+		return false, err
+	}
+	// The chain still lacks the ranges below this export's start.
+	inherited := slices.DeleteFunc(slices.Clone(parent.MissingAuditRanges),
+		func(sequences *protocol.AuditRange) bool { return sequences.Last >= content.exportStart })
+	written.MissingAuditRanges = append(inherited, written.MissingAuditRanges...)
+	return true, nil
 }
 
-func (s *Service) saveContent(ctx context.Context, path string, content backupContent) error {
-	return atomicfile.Save(path, func(output io.Writer) error {
-		return s.writeBackup(ctx, &syncingWriter{file: output.(*os.File)}, content)
+// saveContent writes written.Path, and sets written.MissingAuditRanges.
+func (s *Service) saveContent(ctx context.Context, written *protocol.BackupRecord, content backupContent) error {
+	return atomicfile.Save(written.Path, func(output io.Writer) (err error) {
+		written.MissingAuditRanges, err = s.writeBackup(ctx, &syncingWriter{file: output.(*os.File)}, content)
+		return err
 	})
 }
 

@@ -25,8 +25,10 @@ type ReadAuditArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstSequence uint64                 `protobuf:"varint,1,opt,name=first_sequence,json=firstSequence,proto3" json:"first_sequence,omitempty"`
 	MaxCount      uint32                 `protobuf:"varint,2,opt,name=max_count,json=maxCount,proto3" json:"max_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Continues after an unreadable file, instead of failing.
+	SkipsUnreadable bool `protobuf:"varint,3,opt,name=skips_unreadable,json=skipsUnreadable,proto3" json:"skips_unreadable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReadAuditArchiveRequest) Reset() {
@@ -73,12 +75,21 @@ func (x *ReadAuditArchiveRequest) GetMaxCount() uint32 {
 	return 0
 }
 
+func (x *ReadAuditArchiveRequest) GetSkipsUnreadable() bool {
+	if x != nil {
+		return x.SkipsUnreadable
+	}
+	return false
+}
+
 type AuditArchivePage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The oldest archived records from first_sequence on. It is empty only if the archive has none.
 	Records []*AuditRecord `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The archive lacks no record below this sequence, except for those that have expired.
-	EndSequence   uint64 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	EndSequence uint64 `protobuf:"varint,2,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
+	// An unreadable file was skipped, so the page lacks records from first_sequence on.
+	HasSkipped    bool `protobuf:"varint,3,opt,name=has_skipped,json=hasSkipped,proto3" json:"has_skipped,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,17 +138,27 @@ func (x *AuditArchivePage) GetEndSequence() uint64 {
 	return 0
 }
 
+func (x *AuditArchivePage) GetHasSkipped() bool {
+	if x != nil {
+		return x.HasSkipped
+	}
+	return false
+}
+
 var File_internal_model_protocol_audit_archive_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_audit_archive_proto_rawDesc = "" +
 	"\n" +
-	"+internal/model/protocol/audit_archive.proto\x12\bcowstore\x1a$internal/model/protocol/access.proto\"]\n" +
+	"+internal/model/protocol/audit_archive.proto\x12\bcowstore\x1a$internal/model/protocol/access.proto\"\x88\x01\n" +
 	"\x17ReadAuditArchiveRequest\x12%\n" +
 	"\x0efirst_sequence\x18\x01 \x01(\x04R\rfirstSequence\x12\x1b\n" +
-	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\"f\n" +
+	"\tmax_count\x18\x02 \x01(\rR\bmaxCount\x12)\n" +
+	"\x10skips_unreadable\x18\x03 \x01(\bR\x0fskipsUnreadable\"\x87\x01\n" +
 	"\x10AuditArchivePage\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.cowstore.AuditRecordR\arecords\x12!\n" +
-	"\fend_sequence\x18\x02 \x01(\x04R\vendSequenceB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\fend_sequence\x18\x02 \x01(\x04R\vendSequence\x12\x1f\n" +
+	"\vhas_skipped\x18\x03 \x01(\bR\n" +
+	"hasSkippedB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_audit_archive_proto_rawDescOnce sync.Once

@@ -207,9 +207,11 @@ type BackupRecord struct {
 	Revision uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The leader has marked the directory with this backup's name. Feature level 2 has "/./" in path instead.
-	IsMarked      bool `protobuf:"varint,4,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsMarked bool `protobuf:"varint,4,opt,name=is_marked,json=isMarked,proto3" json:"is_marked,omitempty"`
+	// The archived audit records that neither this file nor its ancestors have, because no running replica could read them.
+	MissingAuditRanges []*AuditRange `protobuf:"bytes,5,rep,name=missing_audit_ranges,json=missingAuditRanges,proto3" json:"missing_audit_ranges,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BackupRecord) Reset() {
@@ -270,6 +272,66 @@ func (x *BackupRecord) GetIsMarked() bool {
 	return false
 }
 
+func (x *BackupRecord) GetMissingAuditRanges() []*AuditRange {
+	if x != nil {
+		return x.MissingAuditRanges
+	}
+	return nil
+}
+
+// AuditRange is the audit sequences from first to last, inclusive.
+type AuditRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditRange) Reset() {
+	*x = AuditRange{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditRange) ProtoMessage() {}
+
+func (x *AuditRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditRange.ProtoReflect.Descriptor instead.
+func (*AuditRange) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AuditRange) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *AuditRange) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
 type BackupStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Schedule *BackupSchedule        `protobuf:"bytes,1,opt,name=schedule,proto3" json:"schedule,omitempty"`
@@ -287,7 +349,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +361,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +374,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BackupStatus) GetSchedule() *BackupSchedule {
@@ -360,7 +422,7 @@ type WriteBackupRequest struct {
 
 func (x *WriteBackupRequest) Reset() {
 	*x = WriteBackupRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +434,7 @@ func (x *WriteBackupRequest) String() string {
 func (*WriteBackupRequest) ProtoMessage() {}
 
 func (x *WriteBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +447,7 @@ func (x *WriteBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBackupRequest.ProtoReflect.Descriptor instead.
 func (*WriteBackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WriteBackupRequest) GetIsStart() bool {
@@ -407,7 +469,7 @@ type BackupProgress struct {
 
 func (x *BackupProgress) Reset() {
 	*x = BackupProgress{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -419,7 +481,7 @@ func (x *BackupProgress) String() string {
 func (*BackupProgress) ProtoMessage() {}
 
 func (x *BackupProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -432,7 +494,7 @@ func (x *BackupProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupProgress.ProtoReflect.Descriptor instead.
 func (*BackupProgress) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupProgress) GetWritten() *BackupRecord {
@@ -464,7 +526,7 @@ type LocalBackup struct {
 
 func (x *LocalBackup) Reset() {
 	*x = LocalBackup{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +538,7 @@ func (x *LocalBackup) String() string {
 func (*LocalBackup) ProtoMessage() {}
 
 func (x *LocalBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +551,7 @@ func (x *LocalBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocalBackup.ProtoReflect.Descriptor instead.
 func (*LocalBackup) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LocalBackup) GetPath() string {
@@ -528,7 +590,7 @@ type ReadBackupRequest struct {
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +602,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +615,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadBackupRequest) GetDownload() uint64 {
@@ -577,6 +639,51 @@ func (x *ReadBackupRequest) GetIsUnconfirmed() bool {
 	return false
 }
 
+type ReadBackupResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in BackupRecord. Only the response with the empty payload has it.
+	MissingAuditRanges []*AuditRange `protobuf:"bytes,1,rep,name=missing_audit_ranges,json=missingAuditRanges,proto3" json:"missing_audit_ranges,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ReadBackupResponse) Reset() {
+	*x = ReadBackupResponse{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadBackupResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadBackupResponse) ProtoMessage() {}
+
+func (x *ReadBackupResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadBackupResponse.ProtoReflect.Descriptor instead.
+func (*ReadBackupResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadBackupResponse) GetMissingAuditRanges() []*AuditRange {
+	if x != nil {
+		return x.MissingAuditRanges
+	}
+	return nil
+}
+
 type Revision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -586,7 +693,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -598,7 +705,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -611,7 +718,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -638,7 +745,7 @@ type WriteBackupCopyRequest struct {
 
 func (x *WriteBackupCopyRequest) Reset() {
 	*x = WriteBackupCopyRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +757,7 @@ func (x *WriteBackupCopyRequest) String() string {
 func (*WriteBackupCopyRequest) ProtoMessage() {}
 
 func (x *WriteBackupCopyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +770,7 @@ func (x *WriteBackupCopyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteBackupCopyRequest.ProtoReflect.Descriptor instead.
 func (*WriteBackupCopyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteBackupCopyRequest) GetName() string {
@@ -712,12 +819,17 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\vparent_name\x18\x04 \x01(\tR\n" +
 	"parentName\",\n" +
 	"\x0eLoggedCommands\x12\x1a\n" +
-	"\bcommands\x18\x01 \x03(\fR\bcommands\"q\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\"\xb9\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1b\n" +
-	"\tis_marked\x18\x04 \x01(\bR\bisMarked\"\xbb\x01\n" +
+	"\tis_marked\x18\x04 \x01(\bR\bisMarked\x12F\n" +
+	"\x14missing_audit_ranges\x18\x05 \x03(\v2\x14.cowstore.AuditRangeR\x12missingAuditRanges\"6\n" +
+	"\n" +
+	"AuditRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"\xbb\x01\n" +
 	"\fBackupStatus\x124\n" +
 	"\bschedule\x18\x01 \x01(\v2\x18.cowstore.BackupScheduleR\bschedule\x12.\n" +
 	"\x06newest\x18\x02 \x01(\v2\x16.cowstore.BackupRecordR\x06newest\x12\x10\n" +
@@ -737,7 +849,9 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\x11ReadBackupRequest\x12\x1a\n" +
 	"\bdownload\x18\x01 \x01(\x06R\bdownload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12%\n" +
-	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"&\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\\\n" +
+	"\x12ReadBackupResponse\x12F\n" +
+	"\x14missing_audit_ranges\x18\x01 \x03(\v2\x14.cowstore.AuditRangeR\x12missingAuditRanges\"&\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\"\x99\x01\n" +
 	"\x16WriteBackupCopyRequest\x12\x12\n" +
@@ -759,29 +873,33 @@ func file_internal_model_protocol_backup_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_backup_proto_rawDescData
 }
 
-var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_model_protocol_backup_proto_goTypes = []any{
 	(*BackupSchedule)(nil),         // 0: cowstore.BackupSchedule
 	(*BackupHeader)(nil),           // 1: cowstore.BackupHeader
 	(*LoggedCommands)(nil),         // 2: cowstore.LoggedCommands
 	(*BackupRecord)(nil),           // 3: cowstore.BackupRecord
-	(*BackupStatus)(nil),           // 4: cowstore.BackupStatus
-	(*WriteBackupRequest)(nil),     // 5: cowstore.WriteBackupRequest
-	(*BackupProgress)(nil),         // 6: cowstore.BackupProgress
-	(*LocalBackup)(nil),            // 7: cowstore.LocalBackup
-	(*ReadBackupRequest)(nil),      // 8: cowstore.ReadBackupRequest
-	(*Revision)(nil),               // 9: cowstore.Revision
-	(*WriteBackupCopyRequest)(nil), // 10: cowstore.WriteBackupCopyRequest
+	(*AuditRange)(nil),             // 4: cowstore.AuditRange
+	(*BackupStatus)(nil),           // 5: cowstore.BackupStatus
+	(*WriteBackupRequest)(nil),     // 6: cowstore.WriteBackupRequest
+	(*BackupProgress)(nil),         // 7: cowstore.BackupProgress
+	(*LocalBackup)(nil),            // 8: cowstore.LocalBackup
+	(*ReadBackupRequest)(nil),      // 9: cowstore.ReadBackupRequest
+	(*ReadBackupResponse)(nil),     // 10: cowstore.ReadBackupResponse
+	(*Revision)(nil),               // 11: cowstore.Revision
+	(*WriteBackupCopyRequest)(nil), // 12: cowstore.WriteBackupCopyRequest
 }
 var file_internal_model_protocol_backup_proto_depIdxs = []int32{
-	0, // 0: cowstore.BackupStatus.schedule:type_name -> cowstore.BackupSchedule
-	3, // 1: cowstore.BackupStatus.newest:type_name -> cowstore.BackupRecord
-	3, // 2: cowstore.BackupProgress.written:type_name -> cowstore.BackupRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 0: cowstore.BackupRecord.missing_audit_ranges:type_name -> cowstore.AuditRange
+	0, // 1: cowstore.BackupStatus.schedule:type_name -> cowstore.BackupSchedule
+	3, // 2: cowstore.BackupStatus.newest:type_name -> cowstore.BackupRecord
+	3, // 3: cowstore.BackupProgress.written:type_name -> cowstore.BackupRecord
+	4, // 4: cowstore.ReadBackupResponse.missing_audit_ranges:type_name -> cowstore.AuditRange
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_backup_proto_init() }
@@ -795,7 +913,7 @@ func file_internal_model_protocol_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_backup_proto_rawDesc), len(file_internal_model_protocol_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -7,7 +7,7 @@ var (
 	GetBackupStatus   = rpc.NewMethod[Empty, BackupStatus](160, "GetBackupStatus", rpc.RoleAdmin)
 	SetBackupSchedule = rpc.NewMethod[BackupSchedule, Empty](161, "SetBackupSchedule", rpc.RoleAdmin)
 	// ReadBackup starts a download on the leader, unless it is unconfirmed, and continues it on the same replica.
-	ReadBackup = rpc.NewMethod[ReadBackupRequest, Empty](162, "ReadBackup", rpc.RoleAdmin)
+	ReadBackup = rpc.NewMethod[ReadBackupRequest, ReadBackupResponse](162, "ReadBackup", rpc.RoleAdmin)
 	// GetSeenRevision asks a block server for the highest catalog revision that any of its stores has seen.
 	GetSeenRevision = rpc.NewMethod[Empty, Revision](163,
 		"GetSeenRevision", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
