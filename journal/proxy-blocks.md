@@ -68,9 +68,29 @@ reader takes only nodes of the same partition: it checks a CRC, which a server c
 
 Rejected by reasoning: adding the data too, which is in the leaf's partition only if it was just patched.
 
+## Against v0.3.0, with all of this
+
+Three alternating runs on an otherwise idle 32-core VM, with the stores on tmpfs. The first three workloads ran side by side, on 10 to 12 cores each, for 8 s or one burst.
+
+| | v0.3.0 | now | required |
+| --- | --- | --- | --- |
+| `studio`, 6 servers and 16 clients, 64 KiB, publishes/s | 875; 1,069; 1,103 | **838; 977; 915** | no slower |
+| the same at 4 MiB | 52; 80; 83 | **72; 75; 74** | no slower |
+| `farm`, 80 clients: one file over separate files | 1.01; 1.14; 1.25 | 1.16; 1.14; 1.13 | 0.9 |
+| one client's `put` of 1 GiB over loopback, MB/s | 729; 956; 912 | 890; 969; 902 | 800 |
+
+Both versions meet the last two rows in this setting, so they show no gain. Busy clients are 14% and 8% slower by the medians. The proxies take 0.5 to 0.8 ms of CPU time for each publish, of about 7, and add a hop to each lookup and commit. The profiles of the client
+and the servers are flat, and no function has over 5%.
+
+With 100 servers and 3,000 clients in an open loop, these reads took at most 100 ms in seconds 7 to 15. Each is one run, on a VM that waited 15 to 180 s for its host's processors.
+
+| v0.3.0 at 150; 250; 400 publishes/s | now at 600; 1,000; 1,400 |
+| --- | --- |
+| 21%; 63%; 30% | 99.6%; 94%; 84% |
+
+So it holds 600 where v0.3.0 does not hold 150, in runs too short to count as sustained. A closed loop is no measure of this: it gave both over 1,500, probably because its 64 workers use only 64 of the clients.
+
 ## Not done
 
 - `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.
 - A writer's reads of its base load nodes singly.
-- **Busy clients are still slower than in v0.3.0.** With 6 servers and 16 clients on 6 cores of a VM at a load of 60, three alternating pairs gave 681, 525 and 403 publishes/s against 797, 711 and 551. The CPU time for each was 6.7, 8.3 and 8.8 ms against 6.5, 6.7 and 7.3, of which the proxies took 0.5 to 0.8.
-  That machine was too busy to say more. Profiles of the client and the servers are flat: a quarter to a third is system calls, and no function has over 5%.
