@@ -57,7 +57,7 @@ type delayedLog struct {
 }
 
 func (l delayedLog) ReadBarrier(ctx context.Context) error {
-	if err := sched.Sleep(ctx, l.cluster.Scheduler, time.Duration(l.cluster.barrierDelay.Load())); err != nil {
+	if err := sched.Sleep(ctx, sched.System, time.Duration(l.cluster.barrierDelay.Load())); err != nil {
 		return err
 	}
 	return l.Log.ReadBarrier(ctx)
