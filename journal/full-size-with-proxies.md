@@ -81,3 +81,68 @@ Under four times the load, 6,051 publishes and 37,629 reads a second were timely
 
 **The third question,** written before run 3: with fewer packets at the leader, paced marks, and clients that leave a shedding proxy, do the limits hold for ten minutes and within 5 s of each fault? Does GC keep the space bounded
 over many cycles, is every file intact after the power loss, and at which rate does the cluster fail? The first two runs' phases were too short for any of these. It is the whole schedule on the same cluster, for about 30 minutes.
+
+## Run 3, on d9139906
+
+The whole schedule, 530 core-hours, of which about 65 were lost when three VMs did not receive the build and the start was repeated. A load host ran 4 processes of 63 clients, so there were 10,080 clients.
+
+**The answer:** for ten minutes the cluster served the target's rate without one failure in 27.6 million operations, with no change of leader, and with 28 GC cycles and no overdue garbage. Publishes met their limit.
+**Reads missed theirs, at 140 ms.** No fault failed an operation until the overload. **After the power loss the stores filled, and GC did not free them in the remaining 190 s.** So the ramp, the strict writers and the idle leader
+were not measured, and the rate at which the cluster fails is still unknown. Under four times the load it served 10,500 publishes and 63,300 reads a second.
+
+| phase | publish p50; p99 | read p50; p99 | read p99 of the median load host | failed | within the limits from second | required |
+| --- | --- | --- | --- | --- | --- | --- |
+| all clients start | 87; 570 ms | 27; 360 ms | 350 ms | 0 | 3 | 60 |
+| target, 600 s | 79; 350 ms | 26; **140 ms** | 70 ms; 31 of 40 within 100 | 0 | | |
+| leader killed | 94 ms; 4.6 s | 30 ms; 1.6 s | 1.6 s | 0 | **never** | 5 |
+| leader paused | 86 ms; 2.4 s | 27; 520 ms | 420 ms | 0 | **36** | 5 |
+| a quarter of the proxies killed | 85; 290 ms | 28; 120 ms | 97 ms | 0 | **never** | 5 |
+| rack cut for 30 s | 80; 340 ms | 25; 110 ms | 70 ms | 0 | 2 | 5 |
+| 3,000 merged commits a second, whose p99 was **590 ms** | 86; 430 ms | 26; **140 ms** | 79 ms | 0 | | |
+| 64 large commits: **6 of 89 failed,** overtaken by 5 s | 98; 360 ms | 26; **120 ms** | 83 ms | 0 | | |
+| four times the load: 8,587 publishes and 49,233 reads a second were timely | 220 ms; 13 s | 65 ms; 17 s | | 55%; 59% | **17** after its end | 10 |
+| power loss | 130 ms; 33 s | 35 ms; 33 s | | 8% | **never** | 60 |
+
+"Never" means that some later window of the phase missed a limit, mostly the reads' 100 ms, which the steady state misses too. By each second's p99, publishes were under 500 ms from 8 s after the kill, 5 s after the pause and 1 s after
+the proxies' loss. Both kinds were near their limits from 46 s after the power loss, until the stores were nearly full 20 s later.
+
+| target, ms | limit | typical | slowest 1% |
+| --- | --- | --- | --- |
+| publish | 22 | **79** | 640 |
+| lookup; tree walk; put; commit | 6; 4; 5; 7 | 16; 6; 15; 39 | 135; 97; 191; 138 |
+| read | 10 | **25** | 279 |
+| lookup; tree walk and data | 6; 4 | 14; 8 | 122; 127 |
+
+The limit is the baseline's, plus 2 ms for the proxy's hop in each step. So a typical publish takes 3.6 times the limit, and a read 2.5 times. Sharing packets added 16 ms to a commit, and took 3 ms from a lookup.
+
+| target, cores | in cowstore | in the tunnel and the kernel | waiting for disks | stolen | idle |
+| --- | --- | --- | --- | --- | --- |
+| block servers, 360 | 65 | 78 | 14 | 29 | 174 |
+| proxies, 192 | 35 | 62 | 0 | 14 | 81 |
+| replicas, 40 | 13 | 5 | 1 | 4 | 17 |
+| clients, 320 | 44 | 41 | 0 | 30 | 206 |
+
+That is 26 ms in our processes for each publish with its reads. The machines mostly waited, for round trips through busy tunnels. The last ones were last by host: the worst load host's read p99 was eight times the median host's.
+
+**Checks.** The four histories passed, two of them in a second attempt after the first had timed out. All 40 fill files were intact after the power loss. 143 of the 160 load processes reported, with no wrong answer; all had to be
+interrupted, because their uploads waited for space. 16 were never asked, and one had panicked in `exportTreeNodes` after a failed upload, which the simulation found at the same time and 2e5fc841 fixes.
+**`verify --data` did not finish:** about 200 ran at once on the full cluster, and their handshakes timed out. The nine that ended found no unreadable block among 5,798.
+
+### Why the stores filled
+
+Deferred purges keep up to six cycles of garbage, and the cycles took 40 to 80 s from the rack cut on. The overload then added 140 GB in a minute. The power loss discarded a cycle's spooled results, which are not synced, so that
+cycle freed nothing. The next one began with the stores at 91%. Once they were full, its workers fetched 1,000 to 8,000 nodes a second in all, against 150,000 before. Meanwhile clients asked for writable partitions 15,800 times a second,
+block servers refused 8,900 requests a second, up to 2,700 on one host, and leadership moved three times. That each round of a mark waited for those hosts is a guess ([full-1](bugs/bug-full-1-full-cluster-under-load-stalls-gc.md)).
+
+## What stands in the way
+
+| obstacle | measurement |
+| --- | --- |
+| A full cluster under load stalls its own GC | above |
+| Load hosts that other tenants starve | 9 of 40 hosts missed the reads' limit, and the median host's p99 was 70 ms |
+| A lookup takes 2.4 times its limit | 14 ms; in run 2 most of it was the round trip to the leader's host |
+| The backlog of an election drains slowly | the new leader was elected in 1 s, and publishes needed 8 |
+| Large commits wait longer than their timeout | p99 30 s |
+| The proxies' hosts limit an overload | 15 of their 192 cores were idle in run 1's |
+
+For the next run: put the ramp and the strict writers before the overload, give the history checker 90 s, and verify with `verify --start`.

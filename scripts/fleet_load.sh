@@ -168,7 +168,7 @@ check_cluster() {
   for path in $(cowstore ls / --json | jq -r '.[].path' | awk "NR % $host_count == $host_index"); do
     {
       record_check verify cowstore verify --data --json "$path"
-      record_result distinct_bytes "$(cowstore du --distinct --json "$path" | jq .distinct_bytes)"
+      record_result distinct_bytes "$(cowstore du --distinct --json "$path" | jq -s '.[0].distinct_bytes // 0')"
     } &
   done
   wait

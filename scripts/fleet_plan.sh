@@ -22,9 +22,10 @@ max_rate_percent=400
 studio_file_size=256MiB
 fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
+# The overload and the power loss come last, because their garbage can fill the stores.
 schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "overload 60 400" "after-overload 30 100"
-  "power-loss 80 100" "ramp-150 20 150" "ramp-200 20 200" "after-ramp 15 100" "strict-writers 105 100" "idle 30 0")
+  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 105 100" "ramp-150 20 150"
+  "ramp-200 20 200" "idle 130 0" "warm-up 10 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100")
 # These three are totals of all hosts.
 merged_rate=3000
 strict_writer_count=3000

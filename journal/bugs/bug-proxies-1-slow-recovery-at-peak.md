@@ -7,3 +7,5 @@ It has no script, because it needs hosts of unequal speed at the full rate.
 
 **With blocks, in the second full-size run,** the p99 was back at its usual level 3 s after a killed or a paused leader. That level, 70 to 170 ms for reads, is itself around the limit, and a returning replica raised it to 500 ms for 10 s.
 After four times the load, reads needed 12 s and publishes 22 s; after a power loss, reads needed 53 s, and publishes had not recovered after 62 s. [Draining a backlog](../draining-a-backlog.md) has the cause.
+
+[At full size](../full-size-with-proxies.md#run-3-on-d9139906) the limits then held 17 s after an overload, and publishes recovered 8 s after the leader's death.
