@@ -110,3 +110,5 @@ A test cluster once found a metrics port in use. Without its log, which of these
   Reserving each node's default port and using it for metrics was rejected: test clusters would then not notice if `metrics_address` were ignored.
 
 The ports of a `dev up` cluster are still unreserved once that command has exited, so another cluster can take those of a stopped node. Tests that stop such nodes reserve the ports themselves.
+
+The simulation at full size has since returned to 16 proxies, and its clients start at a quarter of the load (27035821).

@@ -31,3 +31,8 @@ reads waited 0.01 ms for credits on average in the phase with a cut rack, so the
 
 **At 1.8 times the load's capacity, the reads still miss the target.** A refusal costs a quarter of an operation's packets. And a shed lookup waits 3 s, so a client's
 limit on operations in flight fills with them: 45,000 of the 93,000 failed reads of one run were never started.
+
+## An idle proxy kept sampling
+
+Seed 31006 of the simulation found a proxy that had sent 60,000 pings to a paused replica. On a link whose delay varies around the target, the limit was never lifted, so the proxy sampled 25 times a second without any read.
+The limit now ends after 2 s without reads. `TestIdleProxyStopsSamplingAJitteryLink` failed 2 of 10 runs without that, with 3,000 pings a minute, and 0 of 100 with it.

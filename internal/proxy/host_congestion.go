@@ -68,15 +68,20 @@ func (c *congestionController) run(ctx context.Context) {
 			lastAnswer = c.reads.lastAnswer.Load()
 		}
 		start := c.scheduler.Now()
-		if sample, hasAnswer := c.sampleRoundTrip(ctx); hasAnswer {
+		if sample, hasAnswer := c.sampleRoundTrip(ctx); hasAnswer && c.hasRecentReads() {
 			c.adjustWindow(sample)
 		} else {
-			// No replica answers, which is no evidence about this host.
+			// Silent replicas are no evidence about this host, and a delay without reads is not caused by them.
 			c.window, c.delayedCount = noHostWindow, 0
 			c.reads.setWindow(&c.reads.hostWindow, noHostWindow)
 		}
 		c.scheduler.Wait(ctx, nil, max(0, start+busySampleInterval-c.scheduler.Now()))
 	}
+}
+
+func (c *congestionController) hasRecentReads() bool {
+	return c.reads.GetStatistics().RunningCost > 0 ||
+		c.scheduler.Now()-time.Duration(c.reads.lastAnswer.Load()) < idleSampleInterval
 }
 
 func (c *congestionController) sampleRoundTrip(ctx context.Context) (sample roundTripSample, hasAnswer bool) {

@@ -48,3 +48,30 @@ func TestSaturatedProxyKeepsAdmittedOperationsFast(t *testing.T) {
 		require.Greater(t, timelyCount.Load(), int64(capacity*seconds/2/3))
 	})
 }
+
+// The link's delay is above the target for most of each period, and keeps varying after the last lookup.
+func TestIdleProxyStopsSamplingAJitteryLink(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *cluster) {
+		varyDelay := func(duration time.Duration) {
+			for start := time.Now(); time.Since(start) < duration; {
+				c.update(func() { c.packetTime = 0 })
+				time.Sleep(100 * time.Millisecond)
+				c.update(func() { c.packetTime = 6 * time.Millisecond })
+				time.Sleep(400 * time.Millisecond)
+			}
+		}
+		client := c.newClient("artist")
+		c.runLookups(client, 3*time.Second)
+		for range 10 {
+			_, err := c.lookUp(client, "/file")
+			require.NoError(t, err)
+			varyDelay(time.Second)
+		}
+		varyDelay(5 * time.Second)
+		require.Positive(t, c.takeCallCount(protocol.Ping.Descriptor, replicaAddresses...))
+		varyDelay(time.Minute)
+		require.Zero(t, c.takeCallCount(protocol.Ping.Descriptor, replicaAddresses...))
+		c.update(func() { c.packetTime = 0 })
+		time.Sleep(time.Second)
+	})
+}
