@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -71,6 +72,10 @@ func TestRunningServerIsNotRemovedWhileItsFailedStoreMayHaveLastCopies(t *testin
 	h := newHarness(t, 6, 2)
 	h.options.Scheduler = advancingScheduler{h}
 	failed := h.requests[0]
+	// The placement is random, so the servers that stop are the other members of a partition of the failed store.
+	members := listStores(h.clusterMap.partitions[slices.IndexFunc(h.clusterMap.partitions, func(p *partitionEntry) bool {
+		return slices.Contains(listStores(p.row), failed.Usage[1].Store)
+	})].row)
 	failed.Registration = proto.CloneOf(failed.Registration)
 	failed.Registration.Stores, failed.Usage = failed.Registration.Stores[:1], failed.Usage[:1]
 	failed.StoreErrors, failed.FailedDirectories = []string{"input/output error"}, []string{"/disk2"}
@@ -80,7 +85,11 @@ func TestRunningServerIsNotRemovedWhileItsFailedStoreMayHaveLastCopies(t *testin
 	_, err := h.checkDeparture(t.Context(), removal)
 	require.NoError(t, err)
 
-	h.requests = h.requests[:4]
+	h.requests = slices.DeleteFunc(h.requests, func(request *protocol.ServerHeartbeatRequest) bool {
+		return request != failed &&
+			(slices.Contains(members, request.Usage[0].Store) || slices.Contains(members, request.Usage[1].Store))
+	})
+	require.Len(t, h.requests, 4)
 	h.now += 2 * h.detector.getTimeout()
 	h.options.Scheduler = heartbeatingScheduler{h}
 	h.runFor(2*h.detector.getTimeout(), nil)
@@ -89,7 +98,7 @@ func TestRunningServerIsNotRemovedWhileItsFailedStoreMayHaveLastCopies(t *testin
 	require.ErrorContains(t, err, "on a disk that has failed")
 
 	for _, permitted := range []departure{
-		{server: "server-1", state: removedState},
+		{server: h.requests[1].Registration.Name, state: removedState},
 		{server: "server-0", state: removedState, isForced: true},
 		{server: "server-0", state: protocol.ServerState_SERVER_STATE_DRAINING},
 	} {
