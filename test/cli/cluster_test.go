@@ -4,20 +4,17 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
-	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -31,12 +28,6 @@ type devNode struct {
 	DataDirectory  string `json:"data_directory"`
 }
 
-// reserveAddresses keeps other tests from allocating the ports that a `dev` command has chosen.
-func reserveAddresses(t *testing.T, cluster *clustertest.Cluster) {
-	testwait.Until(t, clustertest.Timeout, 10*time.Millisecond, func() bool { return cluster.ReserveAddresses() == nil },
-		func() any { return cluster.ReserveAddresses() })
-}
-
 func TestDevLifecycle(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "dev cluster")
@@ -46,7 +37,6 @@ func TestDevLifecycle(t *testing.T) {
 		"--capacity", "256MiB", "--insecure"))
 	cluster := clustertest.Open(t, directory)
 	require.Zero(t, up.ExitCode, up.Stderr)
-	reserveAddresses(t, cluster)
 	listNodes := func() []devNode { return runJSON[[]devNode](t, cluster, "dev", "ls", "--dir", directory) }
 
 	status := runJSON[map[string]any](t, cluster, "status")
@@ -74,13 +64,10 @@ func TestDevLifecycle(t *testing.T) {
 	require.NoError(t, cluster.SignalNode(original.Name, syscall.SIGSTOP))
 	require.False(t, runJSON[devNode](t, cluster, "dev", "stop", original.Name, "--dir", directory).Running)
 	require.Equal(t, "block-server-4", runJSON[devNode](t, cluster, "dev", "add", "--dir", directory).Name)
-	reserveAddresses(t, cluster)
 
 	cluster.MustRun(t, "dev", "down", "--dir", directory)
 	for _, node := range listNodes() {
 		require.False(t, node.Running)
-		_, err := net.ListenPacket("udp", node.Address)
-		require.ErrorIs(t, err, syscall.EADDRINUSE, "the address of %s is not reserved", node.Name)
 	}
 	catalog, err := config.LoadCatalog(filepath.Join(directory, "catalog-1", "node.toml"))
 	require.NoError(t, err)

@@ -66,7 +66,8 @@ func (c *Cluster) GetNode(name string) (Node, error) {
 		c.directory, name)
 }
 
-// StartNode starts the node's process unless it is running. It does not wait until the node serves.
+// StartNode starts the node's process unless it is running, and fails if its port is in use. It does not wait until
+// the node serves.
 func (c *Cluster) StartNode(ctx context.Context, name string) error {
 	return c.withNode(name, func(node Node) error { return c.startNode(ctx, node) })
 }
@@ -111,6 +112,11 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	if err := node.pidFile.waitForExit(ctx); err != nil {
 		return err
 	}
+	configPath := provision.GetNodeConfigPath(c.directory, node.Name)
+	if err := checkListenAddresses(configPath); err != nil {
+		return err
+	}
+	recordOwner(node, filepath.Join(c.directory, manifestFileName))
 	log, err := os.OpenFile(node.LogFile, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
@@ -119,8 +125,7 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	command := exec.Command(c.executable, node.Role, "run", "--config",
-		provision.GetNodeConfigPath(c.directory, node.Name))
+	command := exec.Command(c.executable, node.Role, "run", "--config", configPath)
 	command.Stdout, command.Stderr = log, log
 	// In its own session, the node gets no signal from the caller's terminal.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
