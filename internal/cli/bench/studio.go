@@ -140,13 +140,17 @@ func (s *studio) publishNewName(ctx context.Context, worker *load.Worker, source
 	if err != nil {
 		return 0, err
 	}
-	var inherited synthetic.Content
-	if base, isClone := output.Base(); isClone {
-		if inherited, err = source.getContent(base.Version); err != nil {
-			return 0, err
+	// The expected content depends on the source's commits in flight. The wait for them is no part of this publish.
+	worker.DeferredCheck = func() (err error) {
+		var inherited synthetic.Content
+		if base, isClone := output.Base(); isClone {
+			if inherited, err = source.getContent(base.Version); err != nil {
+				return err
+			}
 		}
+		s.population.addOutput(newTrackedFile(file{path, slices.Concat(inherited, writes)}, result.Files[0].Version))
+		return nil
 	}
-	s.population.addOutput(newTrackedFile(file{path, slices.Concat(inherited, writes)}, result.Files[0].Version))
 	return countBytes(writes), nil
 }
 
