@@ -72,6 +72,19 @@ All 200 load processes reported no wrong answer, and the four histories passed.
 
 Under four times the load, 6,051 publishes and 37,629 reads a second were timely. About 1% of the operations then took 15 to 25 s for another 20 s, and for the 50 s after the power loss.
 
+| target, ms | limit | typical | slowest 1% |
+| --- | --- | --- | --- |
+| publish | 22 | **72** | 712 |
+| lookup; tree walk; put; commit | 6; 4; 5; 7 | 20; 7; 19; 23 | 142; 95; 173; 205 |
+| read | 10 | **29** | 287 |
+| lookup; tree walk and data | 6; 4 | 17; 9 | 131; 128 |
+
+| target, cores | in cowstore | in the tunnel and the kernel | stolen | idle |
+| --- | --- | --- | --- | --- |
+| block servers, 360 | 60 | 72 | 28 | 184 |
+| replicas, 40 | 13 | 5 | 4 | 17 |
+| clients, 320 | 48 | 35 | 36 | 201 |
+
 - **The leader's host is the median's cause.** The kernel's smoothed round trip to it was 7 to 13 ms, against 2 ms between two followers and a least of 0.65. It handled 19,000 packets a second each way, with two serial tunnel processes at
   55% to 64% of a core each. A follower's read waited 6 to 10 ms for its confirmation, and only 1 to 4 ms for its applier.
 - **Starved load hosts are the tail's cause.** Three of them lost 3 to 5 of their 8 cores for most of the run, and each is 2.5% of the load. In the worst seconds, over 60% of one host's reads took over 100 ms, and under 1% of the median host's.

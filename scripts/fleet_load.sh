@@ -8,7 +8,8 @@
 #                               "schedule" runs the plan's phases
 #   delete                      deletes one fill file of each host
 #   finish                      ends the load, and checks the recorded histories
-#   check                       verifies every file, and runs a full pass once all garbage should have been freed
+#   verify                      compares the fill files, and has the block servers verify every version
+#   check                       also runs a full pass once all garbage should have been freed
 #   farm                        makes new clients on every host read one new file of 4 MiB blocks
 #
 # "phases" gets lines of "NAME WORKLOAD START END RATE", and "results" lines of "UNIX_TIME NAME VALUE".
@@ -27,6 +28,7 @@ run_load_step() {
     phase) run_phase "$2" $((EPOCHSECONDS + 1)) "$3" "$4" ;;
     delete) cowstore rm "/fill-$host/deleted" >/dev/null ;;
     finish) finish_load ;;
+    verify) verify_cluster ;;
     check) check_cluster ;;
     farm) run_farm ;;
     *) echo "unknown step=$1" >&2 && exit 2 ;;
@@ -160,16 +162,28 @@ finish_load() {
   wait_for_benchmarks "$workload"
 }
 
+verify_cluster() {
+  record_check fill cmp <(generate_fill kept) <(cowstore get "/fill-$host/kept" -)
+  ((host_index > 0)) || record_check verify run_verification
+}
+
+run_verification() (
+  cowstore verify --start
+  WAIT_SECONDS=$verification_timeout_s wait_until has_verification_ended
+  jq -e '.state == "finished" and .damaged_versions == 0 and .degraded_blocks == 0' verification.json
+)
+
+has_verification_ended() {
+  cowstore verify --status --json >verification.json && jq -ce '., .state != "running"' verification.json
+}
+
 check_cluster() {
   local path
   if ((host_index == 0)); then check_garbage & fi
-  record_check fill cmp <(generate_fill kept) <(cowstore get "/fill-$host/kept" -) &
+  verify_cluster &
   # Top-level directories share no block, so the hosts divide them.
   for path in $(cowstore ls / --json | jq -r '.[].path' | awk "NR % $host_count == $host_index"); do
-    {
-      record_check verify cowstore verify --data --json "$path"
-      record_result distinct_bytes "$(cowstore du --distinct --json "$path" | jq -s '.[0].distinct_bytes // 0')"
-    } &
+    record_result distinct_bytes "$(cowstore du --distinct --json "$path" | jq -s '.[0].distinct_bytes // 0')" &
   done
   wait
 }

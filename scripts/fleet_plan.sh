@@ -1,5 +1,5 @@
 # shellcheck shell=bash disable=SC2034
-# The full-size run of fleet.sh, for 5 catalog hosts, 120 hosts of 10 block servers, 64 proxy hosts and 40 load hosts.
+# The full-size run of fleet.sh, for 5 catalog hosts, 120 hosts of 10 block servers, 64 proxy hosts and 64 load hosts.
 # Counts, rates and sizes are per host.
 data_directory=/var/tmp/fleet-data
 log_directory=/var/tmp/fleet-logs
@@ -13,19 +13,23 @@ purge_delay_s=65
 garbage_deadline_s=227
 sample_interval_s=5
 
-user_count=3
-# The stores have room for four processes' files and their garbage.
-process_count=4
-clients_per_process=63
-publish_rate=150
+user_count=2
+# The stores have room for three processes' files and their garbage.
+process_count=3
+clients_per_process=53
+publish_rate=94
 max_rate_percent=400
 studio_file_size=256MiB
 fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
-# The overload and the power loss come last, because their garbage can fill the stores.
+# The overload and the power loss come late, because their garbage can fill the stores.
 schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
   "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 105 100" "ramp-150 20 150"
-  "ramp-200 20 200" "idle 130 0" "warm-up 10 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100")
+  "ramp-200 20 200" "idle 130 0" "warm-up 10 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100"
+  "direct-start 20 100" "direct 60 100")
+# This direct_transfer_size holds from the phase direct-start on, so that all file data bypasses the proxies.
+small_direct_transfer_size=8KiB
+verification_timeout_s=120
 # These three are totals of all hosts.
 merged_rate=3000
 strict_writer_count=3000

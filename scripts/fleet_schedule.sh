@@ -22,6 +22,9 @@ run_schedule() {
     sleep_until "$start_time"
     if [[ $role == *load ]]; then
       if ((host_index == 0)); then detect_fault "$name" $((start_time + seconds)) & fi
+      if [[ $name/$host_index == direct-start/0 ]]; then
+        record_check direct_setting cowstore config set "direct_transfer_size=$small_direct_transfer_size" &
+      fi
       run_side_load "$name" "$start_time" "$seconds" &
       run_phase "$name" "$start_time" "$seconds" "$percent"
     elif ((EPOCHSECONDS < start_time + seconds / 2)); then
