@@ -3,12 +3,15 @@ package scale_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/cputime"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
@@ -35,14 +38,26 @@ func (c *generatedCatalog) newCreationLoad(pickRank rankPicker) load.Workload {
 	}}
 }
 
+// measureCost reports the rate of workload, and what each operation costs the leader, its applier and the clients.
 func (c *generatedCatalog) measureCost(name string, workload load.Workload) {
 	leader := c.getNode(leaderName)
-	startSeconds := readCounter(c.b, leader, "process_cpu_seconds_total")
+	readSeconds := func() map[string]float64 {
+		return map[string]float64{
+			"leader-cpu": readCounter(c.b, leader, "process_cpu_seconds_total"),
+			"applier":    readCounter(c.b, leader, "cowstore_raft_apply_seconds_total"),
+			"client-cpu": cputime.Read().Seconds(),
+		}
+	}
+	stopProfiles := startProfiles(c.b, leader, name)
+	startSeconds := readSeconds()
 	report := load.Run(c.b.Context(), workload,
-		load.Options{Duration: *loadDuration, Concurrency: workerCount, Seed: rand.Uint64()})
-	cpuSeconds := readCounter(c.b, leader, "process_cpu_seconds_total") - startSeconds
+		load.Options{Duration: *loadDuration, Concurrency: *workerCount, Seed: rand.Uint64()})
+	endSeconds := readSeconds()
+	stopProfiles()
 	require.Empty(c.b, report.ErrorSamples)
 	rate := report.PublishesPerSecond + report.ReadsPerSecond
 	reportMetric(c.b, rate, name+"/s")
-	reportMetric(c.b, 1e6*cpuSeconds/rate/loadDuration.Seconds(), name+"-leader-cpu-µs")
+	for _, part := range slices.Sorted(maps.Keys(endSeconds)) {
+		reportMetric(c.b, 1e6*(endSeconds[part]-startSeconds[part])/rate/loadDuration.Seconds(), name+"-"+part+"-µs")
+	}
 }

@@ -1,6 +1,7 @@
 package scale_test
 
 import (
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -17,13 +18,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 const (
 	targetFilesPerDirectory = 1_000_000
-	workerCount             = 512
 	clientCount             = 16
 
 	leaderName   = "catalog-1"
@@ -32,6 +34,7 @@ const (
 
 var (
 	loadDuration = flag.Duration("load-duration", 5*time.Second, "duration of each measurement of the commit rate")
+	workerCount  = flag.Int("workers", 1024, "operations in flight while a rate is measured")
 	commitRate   = flag.Float64("commit-rate", 6000, "commits per second that are offered while their latency is measured")
 )
 
@@ -79,12 +82,7 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	require.NoError(b, os.RemoveAll(c.getNode(followerName).DataDirectory))
 
 	require.NoError(b, c.StopNode(b.Context(), leaderName))
-	machine, err := state.Open(state.Options{
-		FS: vfs.Default, Directory: filepath.Join(c.getNode(leaderName).DataDirectory, "state"),
-	})
-	require.NoError(b, err)
-	files.importFiles(b, machine)
-	require.NoError(b, machine.Close())
+	c.importFiles(leaderName, cmp.Or(*cacheDirectory, b.TempDir()))
 	require.NoError(b, c.StartNode(b.Context(), leaderName))
 
 	for range clientCount {
@@ -97,6 +95,21 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	}
 	require.EqualValues(b, *versionsPerFile, versionCount)
 	return c
+}
+
+// importFiles changes the state of a stopped replica, and enables its profiles.
+func (c *generatedCatalog) importFiles(name, tableDirectory string) {
+	node := c.getNode(name)
+	machine, err := state.Open(state.Options{FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "state")})
+	require.NoError(c.b, err)
+	c.files.importFiles(c.b, machine, tableDirectory)
+	require.NoError(c.b, machine.Close())
+
+	path := provision.GetNodeConfigPath(filepath.Dir(c.AdminConfigPath()), name)
+	configuration, err := config.LoadCatalog(path)
+	require.NoError(c.b, err)
+	configuration.ProfileAddress = getProfileAddress(node)
+	require.NoError(c.b, config.Save(path, configuration))
 }
 
 func (c *generatedCatalog) getNode(name string) devcluster.Node {
@@ -142,7 +155,7 @@ func compareRates(b *testing.B, name string, small, large load.Workload) {
 	var rates [2]float64
 	for range roundCount {
 		for index, workload := range []load.Workload{small, large} {
-			options := load.Options{Duration: *loadDuration, Concurrency: workerCount, Seed: rand.Uint64()}
+			options := load.Options{Duration: *loadDuration, Concurrency: *workerCount, Seed: rand.Uint64()}
 			report := load.Run(b.Context(), workload, options)
 			require.Empty(b, report.ErrorSamples)
 			rates[index] += (report.PublishesPerSecond + report.ReadsPerSecond) / roundCount

@@ -3,6 +3,8 @@ package scale_test
 import (
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
 	"runtime"
 	"testing"
 
@@ -16,7 +18,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-var versionsPerFile = flag.Uint64("versions-per-file", 10, "versions of each generated file, at least 2")
+var (
+	versionsPerFile = flag.Uint64("versions-per-file", 10, "versions of each generated file, at least 2")
+	cacheDirectory  = flag.String("cache-directory", "", "keeps the generated tables for later runs")
+)
 
 // The prefixes are those of the catalog's stored format.
 var (
@@ -42,7 +47,8 @@ const (
 	firstFileInode      = firstDirectoryInode + directoryCount
 )
 
-// namespace describes generated files of one family each, in directoryCount directories. Their blocks do not exist.
+// namespace describes generated files in directoryCount directories. Those of the first one share a family, and each
+// other file has its own. Their blocks do not exist.
 type namespace struct{ filesPerDirectory uint64 }
 
 func (n namespace) countFiles() uint64 { return directoryCount * n.filesPerDirectory }
@@ -57,7 +63,10 @@ func (n namespace) formatPath(file uint64) string {
 
 func getInode(file uint64) uint64 { return firstFileInode + file**versionsPerFile }
 
-func getFamily(file uint64) uint64 { return file + 1 }
+func (n namespace) getFamily(file uint64) uint64 { return max(file+1, n.filesPerDirectory) }
+
+// computeTime returns times whose low bytes do not compress, like those of a clock.
+func computeTime(version uint64) int64 { return modifiedTime + int64(version*2654435761%(1<<40)) }
 
 func newRoot(family, version uint64) *protocol.Root {
 	root := tree.NewRoot(block.FamilyID(family), blockSize)
@@ -77,71 +86,92 @@ func (n namespace) newEntry(index uint64) (*catalogpb.Location, *protocol.FileIn
 	version := getInode(file) + *versionsPerFile - 1
 	return &catalogpb.Location{Parent: firstDirectoryInode + file/n.filesPerDirectory, Name: formatFileName(
 			file)}, &protocol.FileInfo{
-			Inode: getInode(file), Version: version, Root: newRoot(getFamily(file), version),
-			Mode: 0o644, Owner: author, Author: author, ModifiedTime: modifiedTime + int64(version),
+			Inode: getInode(file), Version: version, Root: newRoot(n.getFamily(file), version),
+			Mode: 0o644, Owner: author, Author: author, ModifiedTime: computeTime(version),
+			ChangedTime: computeTime(version), CommitTime: computeTime(version), StartRevision: 1,
 		}
 }
 
-func newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
+func (n namespace) newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
 	file, version := index/(*versionsPerFile), firstFileInode+index
-	row := &catalogpb.Version{Family: getFamily(file), Inode: getInode(file)}
+	row := &catalogpb.Version{Family: n.getFamily(file), Inode: getInode(file)}
 	if version != row.Inode {
 		row.Previous = version - 1
 	}
 	if index%*versionsPerFile < *versionsPerFile-1 {
-		row.SupersededEpoch, row.Author, row.ModifiedTime = supersededEpoch, author, modifiedTime+int64(version)
+		row.SupersededEpoch, row.Author, row.ModifiedTime = supersededEpoch, author, computeTime(version)
+		row.CommitTime, row.Path = row.ModifiedTime, n.formatPath(file)
 	}
 	return state.NewKey(version), row
 }
 
-// importFiles adds the files to the state of a new catalog.
-func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
+// importFiles adds the files to the state of a new catalog. It generates them in a subdirectory of directory, unless an
+// earlier call has.
+func (n namespace) importFiles(b *testing.B, machine *state.Machine, directory string) {
+	directory = filepath.Join(directory, fmt.Sprintf("%d-files-%d-versions", n.countFiles(), *versionsPerFile))
+	if _, err := os.Stat(directory); err != nil {
+		writer := &tableWriter{machine: machine, directory: directory + ".partial"}
+		require.NoError(b, os.RemoveAll(writer.directory))
+		require.NoError(b, n.writeTables(writer))
+		require.NoError(b, os.Rename(writer.directory, directory))
+	}
+	shards, err := filepath.Glob(filepath.Join(directory, "*"))
+	require.NoError(b, err)
+	require.NoError(b, machine.ImportFiles(shards...))
+	appliedIndex, _ := machine.GetApplied()
+	machine.Rewrite(appliedIndex, func(tx *state.Tx) { lastID.Set(tx, getInode(n.countFiles())) })
+	require.NoError(b, machine.Sync())
+}
+
+// tableWriter gives each shard of a table a subdirectory.
+type tableWriter struct {
+	machine    *state.Machine
+	directory  string
+	group      errgroup.Group
+	shardCount int
+}
+
+func (n namespace) writeTables(writer *tableWriter) error {
 	entryCount, versionCount := directoryCount+n.countFiles(), *versionsPerFile*n.countFiles()
-	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
-	importRows(&group, machine, entries, entryCount, func(index uint64) (state.Key, *protocol.FileInfo) {
+	writer.group.SetLimit(runtime.GOMAXPROCS(0))
+	writeRows(writer, entries, entryCount, func(index uint64) (state.Key, *protocol.FileInfo) {
 		location, file := n.newEntry(index)
 		return state.NewKey(location.Parent).AppendText(location.Name), file
 	})
-	importRows(&group, machine, locations, entryCount, func(index uint64) (state.Key, *catalogpb.Location) {
+	writeRows(writer, locations, entryCount, func(index uint64) (state.Key, *catalogpb.Location) {
 		location, file := n.newEntry(index)
 		return state.NewKey(file.Inode), location
 	})
-	importRows(&group, machine, versions, versionCount, newVersionRow)
-	importRows(&group, machine, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
+	writeRows(writer, versions, versionCount, n.newVersionRow)
+	writeRows(writer, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
 		version := firstFileInode + index
-		return state.NewKey(getFamily(index/(*versionsPerFile)), version), &catalogpb.VersionRoot{
+		return state.NewKey(n.getFamily(index/(*versionsPerFile)), version), &catalogpb.VersionRoot{
 			Root: newRoot(0, version), CreatedRevision: 1,
 		}
 	})
-	importRows(&group, machine, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
+	writeRows(writer, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
 		return state.NewKey(firstDirectoryInode + index), &catalogpb.Usage{LogicalBytes: n.filesPerDirectory * fileSize}
 	})
 	supersededPerFile := *versionsPerFile - 1
-	importRows(&group, machine, purgeQueue, supersededPerFile*n.countFiles(),
+	writeRows(writer, purgeQueue, supersededPerFile*n.countFiles(),
 		func(index uint64) (state.Key, *catalogpb.Task) {
 			return state.NewKey(supersededEpoch, getInode(index/supersededPerFile)+index%supersededPerFile), &catalogpb.Task{
 				Kind: catalogpb.Task_PURGE_VERSION,
 			}
 		})
-	require.NoError(b, group.Wait())
-	appliedIndex, _ := machine.GetApplied()
-	machine.Rewrite(appliedIndex, func(tx *state.Tx) { lastID.Set(tx, firstFileInode+versionCount) })
-	require.NoError(b, machine.Sync())
+	return writer.group.Wait()
 }
 
-// importRows generates a table in shards, which use all cores.
-func importRows[Row any](
-	group *errgroup.Group,
-	machine *state.Machine,
-	table state.Table[Row],
-	rowCount uint64,
-	newRow func(index uint64) (state.Key, *Row),
+// writeRows generates a table in shards, which use all cores.
+func writeRows[Row any](
+	writer *tableWriter, table state.Table[Row], rowCount uint64, newRow func(index uint64) (state.Key, *Row),
 ) {
 	const shardRowCount = 2_000_000
 	for first := uint64(0); first < rowCount; first += shardRowCount {
-		group.Go(func() error {
-			return table.Import(machine, func(yield func(state.Key, *Row) bool) {
+		writer.shardCount++
+		directory := filepath.Join(writer.directory, fmt.Sprint(writer.shardCount))
+		writer.group.Go(func() error {
+			return table.WriteFiles(writer.machine, directory, func(yield func(state.Key, *Row) bool) {
 				for offset := range min(shardRowCount, rowCount-first) {
 					if !yield(newRow(first + offset)) {
 						return

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -208,6 +209,11 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	require.ErrorContains(t, err, "format version 99")
 }
 
+func importNumbers(t *testing.T, machine *Machine, rows iter.Seq2[Key, *number]) {
+	require.NoError(t, numbers.WriteFiles(machine, "generated", rows))
+	require.NoError(t, machine.ImportFiles("generated"))
+}
+
 func TestImportReplacesOnlyItsRangeOfKeys(t *testing.T) {
 	machine := openMachine(t, vfs.NewMem())
 	machine.Rewrite(1, func(tx *Tx) {
@@ -216,9 +222,9 @@ func TestImportReplacesOnlyItsRangeOfKeys(t *testing.T) {
 		numbers.Put(tx, NewKey(5), &number{Value: 50})
 		neighbours.Put(tx, NewKey(1), &number{})
 	})
-	require.NoError(t, numbers.Import(machine, func(yield func(Key, *number) bool) {
+	importNumbers(t, machine, func(yield func(Key, *number) bool) {
 		_ = yield(NewKey(2), &number{Value: 20}) && yield(NewKey(4), &number{Value: 40})
-	}))
+	})
 	require.NoError(t, NewDatabase(machine, nil).ReadLocal(func(reader Reader) error {
 		require.Equal(t, map[uint64]uint64{1: 10, 2: 20, 4: 40, 5: 50}, readNumbers(reader))
 		require.True(t, neighbours.Has(reader, NewKey(1)))

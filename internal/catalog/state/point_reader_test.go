@@ -10,11 +10,11 @@ import (
 func TestFiltersOfTheLastLevelServeOnlyATableWhoseReadsMiss(t *testing.T) {
 	const rowCount = 1000
 	machine := openMachine(t, vfs.NewMem())
-	require.NoError(t, numbers.Import(machine, func(yield func(Key, *number) bool) {
+	importNumbers(t, machine, func(yield func(Key, *number) bool) {
 		for index := uint64(0); index < rowCount && yield(NewKey(index).AppendText("name"), &number{Value: index}); {
 			index++
 		}
-	}))
+	})
 	countFilterReads := func(absentNames ...string) int64 {
 		before := machine.db.Metrics().Filter
 		snapshot := machine.storage.acquireView()

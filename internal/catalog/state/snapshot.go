@@ -2,15 +2,12 @@ package state
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"io"
-	"iter"
 	"math"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // keySpaceEnd is above every key.
@@ -66,7 +63,7 @@ func (m *Machine) StageSnapshot(content io.Reader) error { return m.StageChain([
 // StageChain is StageSnapshot for a snapshot and the increments that follow it.
 func (m *Machine) StageChain(chain []io.Reader) error {
 	fileSystem := m.dbOptions.FS
-	stager := m.newStager("staged")
+	stager := m.newStager(fileSystem.PathJoin(m.directory, "staged"))
 	m.stagedFiles = nil
 	err := errors.Join(fileSystem.RemoveAll(stager.directory), fileSystem.MkdirAll(stager.directory, 0o700))
 	if err != nil {
@@ -114,26 +111,4 @@ func (m *Machine) ingestFiles(paths []string) error {
 			}
 		}
 	}
-}
-
-// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log,
-// so it is only for generating a state before any command is applied.
-// Imports of disjoint ranges may be concurrent.
-func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
-	fileSystem := machine.dbOptions.FS
-	stager := machine.newStager("import-" + rand.Text())
-	if err := fileSystem.MkdirAll(stager.directory, 0o700); err != nil {
-		return err
-	}
-	var lastKey []byte
-	for key, value := range rows {
-		lastKey = append(lastKey[:0], t.encodeKey(key)...)
-		if err := stager.addRow(lastKey, encodeRow(nil, feature.Level1, nil, value)); err != nil {
-			return errors.Join(err, stager.finishFiles(keySpaceEnd))
-		}
-	}
-	if err := stager.finishFiles(append(lastKey, 0)); err != nil {
-		return err
-	}
-	return errors.Join(machine.ingestFiles(stager.paths), fileSystem.RemoveAll(stager.directory))
 }

@@ -30,8 +30,8 @@ type stager struct {
 	failed context.Context
 }
 
-func (m *Machine) newStager(directoryName string) *stager {
-	s := &stager{machine: m, directory: m.dbOptions.FS.PathJoin(m.directory, directoryName)}
+func (m *Machine) newStager(directory string) *stager {
+	s := &stager{machine: m, directory: directory}
 	s.writers, s.failed = errgroup.WithContext(context.Background())
 	s.writers.SetLimit(stagerConcurrency)
 	return s
