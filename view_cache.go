@@ -11,7 +11,8 @@ import (
 )
 
 // ViewCache answers the lookups and listings of a View from copies of directories, which never become outdated. It
-// loads subtrees ahead of a walk. A copy outlasts the grant that admitted it. It is safe for concurrent use.
+// loads subtrees ahead of a walk. A copy outlasts the grant that admitted it, so a cache is to be replaced after each
+// call from WatchRestrictions. It is safe for concurrent use.
 type ViewCache struct {
 	view   *View
 	copies *dircache.Cache

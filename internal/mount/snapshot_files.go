@@ -81,6 +81,12 @@ func (r *snapshotReaders) releaseReader(nodeID uint64, isKept bool) {
 	}
 }
 
+func (r *snapshotReaders) closeIdleReaders() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.idle.Purge()
+}
+
 // closeIfUnused requires the mutex.
 func (r *snapshotReaders) closeIfUnused(reader *snapshotReader) {
 	if reader.userCount == 0 {

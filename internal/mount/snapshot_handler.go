@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"os"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,6 +28,9 @@ type snapshotHandler struct {
 	// isWholeMount means `mount --snapshot`. ENOSYS then tells the kernel never to send that kind of request again.
 	isWholeMount bool
 	fileTimeout  time.Duration
+	// Each request holds admissions for reading, so that none stores an answer after discardAdmittedState has begun.
+	admissions  sync.RWMutex
+	startsWatch sync.Once
 }
 
 // newSnapshotHandler accepts nil for the root of a live mount.
@@ -45,7 +49,13 @@ func (h *snapshotHandler) serveNode(
 	header *fuse.InHeader, timeout time.Duration, handle func(*snapshotNode) error, undo func(),
 ) fuse.Status {
 	n := h.nodes.getNode(header.NodeId)
-	status, isLate := h.watchdog.runHandler(header, timeout, func() fuse.Status { return h.convertNameError(handle(n)) },
+	h.watchGrants()
+	serve := func() fuse.Status {
+		h.admissions.RLock()
+		defer h.admissions.RUnlock()
+		return h.convertNameError(handle(n))
+	}
+	status, isLate := h.watchdog.runHandler(header, timeout, serve,
 		func(cause syscall.Errno) syscall.Errno {
 			if cause == syscall.ETIMEDOUT {
 				return syscall.EIO
@@ -86,7 +96,10 @@ func (h *snapshotHandler) Lookup(_ cancellation, in *fuse.InHeader, name string,
 }
 
 func (h *snapshotHandler) addChild(parent *snapshotNode, name string, info cowstore.FileInfo, out *fuse.EntryOut) {
-	child := &snapshotNode{key: snapshotNodeKey{parent.id, name}, tree: parent.tree, parent: parent, inode: info.Inode}
+	child := &snapshotNode{
+		key: snapshotNodeKey{parent.id, name}, tree: parent.tree, parent: parent, inode: info.Inode,
+		isDirectory: info.Type == cowstore.TypeDirectory,
+	}
 	out.NodeId, out.Attr = h.nodes.addLookup(child), h.encodeEntryAttributes(parent.tree, info)
 	out.SetEntryTimeout(immutableTimeout)
 	out.SetAttrTimeout(immutableTimeout)
@@ -102,7 +115,7 @@ func (h *snapshotHandler) lookUpSnapshot(index *snapshotNode, name string, out *
 	if !exists {
 		return os.ErrNotExist
 	}
-	n := &snapshotNode{key: snapshotNodeKey{index.id, name}}
+	n := &snapshotNode{key: snapshotNodeKey{index.id, name}, isDirectory: true}
 	if known := h.nodes.findNode(n.key); known != nil && known.tree.snapshotID == snapshot.ID {
 		n.tree = known.tree
 	} else if n.tree, err = index.index.openTree(h.ctx, name, snapshot); err != nil {

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"maps"
 	"path"
 	"slices"
 	"sync"
@@ -25,6 +26,8 @@ type snapshotNode struct {
 	// parent is nil for an index and for the root of a tree. inode is the catalog's.
 	parent *snapshotNode
 	inode  uint64
+	// isDirectory is false for an index.
+	isDirectory bool
 	// lookupCount is guarded by the table's mutex.
 	lookupCount uint64
 
@@ -84,7 +87,7 @@ func newSnapshotNodeTable(root *openedSnapshot) *snapshotNodeTable {
 	}
 	if root != nil {
 		tree := &snapshotTree{snapshotID: root.getID(), opened: root}
-		t.byID[fuse.FUSE_ROOT_ID] = &snapshotNode{id: fuse.FUSE_ROOT_ID, tree: tree, inode: root.root.Inode}
+		t.byID[fuse.FUSE_ROOT_ID] = &snapshotNode{id: fuse.FUSE_ROOT_ID, tree: tree, inode: root.root.Inode, isDirectory: true}
 	}
 	return t
 }
@@ -93,6 +96,12 @@ func (t *snapshotNodeTable) getNode(id uint64) *snapshotNode {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	return t.byID[id]
+}
+
+func (t *snapshotNodeTable) listNodes() []*snapshotNode {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return slices.Collect(maps.Values(t.byID))
 }
 
 func (t *snapshotNodeTable) findNode(key snapshotNodeKey) *snapshotNode {

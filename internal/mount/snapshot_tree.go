@@ -87,6 +87,15 @@ func (t *snapshotTree) release() {
 	}
 }
 
+// clearCache requires that the tree has no user.
+func (t *snapshotTree) clearCache() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.opened != nil {
+		t.opened.cache = t.opened.view.NewCache()
+	}
+}
+
 func (t *snapshotTree) closeIfIdle() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -10,6 +11,7 @@ import (
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,6 +27,7 @@ func TestSnapshots(t *testing.T) {
 		"a walk takes few requests":     testSnapshotRequestCount,
 		"a large directory":             testLargeSnapshotDirectory,
 		"grants":                        testSnapshotGrants,
+		"a removed grant":               testRemovedSnapshotGrant,
 		"the index of a live directory": testSnapshotIndex,
 		"changes below the index":       testSnapshotIndexIsReadOnly,
 		"cp is a clone":                 testCopyFromSnapshot,
@@ -151,6 +154,41 @@ func testSnapshotGrants(t *testing.T, m *mount) {
 	const expected = "open\nopen\ncat: secret/file: Permission denied"
 	require.Equal(t, expected, m.startPeer("--snapshot", "approved", "--config", configPath).runScript(check))
 	require.Equal(t, expected, m.startPeer("--config", configPath).runScript("cd .cowstore-snapshots/approved; "+check))
+}
+
+func testRemovedSnapshotGrant(t *testing.T, m *mount) {
+	for _, name := range []string{"open/file", "secret/read", "secret/listed"} {
+		m.putContent(name, "content")
+	}
+	m.createSnapshot("", "approved")
+	for index, prefix := range []string{".", ".cowstore-snapshots/approved"} {
+		user, configPath := fmt.Sprint("restricted-reader-", index), path.Join(t.TempDir(), "reader.toml")
+		m.cluster.MustRun(t, "user", "add", user, "--output", configPath)
+		m.cluster.MustRun(t, "grant", user, "read", m.root)
+		peer := m.startPeer([][]string{{"--snapshot", "approved", "--config", configPath}, {"--config", configPath}}[index]...)
+		// The descriptor keeps the directory in the kernel, as a working directory does.
+		directory := peer.openFile(prefix+"/secret", os.O_RDONLY)
+		require.Equal(t, "content", peer.runScript("cd "+prefix+"; ls -lR >/dev/null; cat secret/read"))
+		waitForRefusal := func(name string) {
+			require.Eventually(t, func() bool {
+				descriptor, err := syscall.Openat(int(directory.Fd()), name, syscall.O_RDONLY|syscall.O_CLOEXEC, 0)
+				if err == nil {
+					syscall.Close(descriptor)
+				}
+				return errors.Is(err, syscall.EACCES)
+			}, time.Minute, 20*time.Millisecond, "open %q", name)
+		}
+
+		m.cluster.MustRun(t, "grant", user, "none", m.root+"/secret")
+		waitForRefusal("read")
+		waitForRefusal("listed")
+		require.Eventually(t, func() bool { return peer.runScript("ls "+prefix) == "open" }, time.Minute, 20*time.Millisecond)
+		require.Equal(t, "content", peer.readFile(prefix+"/open/file"))
+
+		directory = peer.openFile(prefix+"/open", os.O_RDONLY)
+		m.cluster.MustRun(t, "user", "revoke", user)
+		waitForRefusal("file")
+	}
 }
 
 func testSnapshotIndex(t *testing.T, m *mount) {

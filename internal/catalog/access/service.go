@@ -44,6 +44,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SetGrant, s.SetGrant)
 	rpc.Handle(mux, protocol.RenewCertificate, s.renewCertificate)
 	rpc.Handle(mux, protocol.ListRevocations, s.listRevocations)
+	rpc.Handle(mux, protocol.GetRestrictionMark, s.getRestrictionMark)
 	rpc.Handle(mux, protocol.AuthorizeUpload, s.authorizeUpload)
 }
 

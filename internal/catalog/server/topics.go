@@ -20,6 +20,9 @@ func (s *Server) newWatchHub() *watch.Hub {
 	watch.AddTopic(hub, protocol.RevocationTopic, func(context.Context) (*protocol.RevocationVersion, error) {
 		return s.Access.GetRevocationVersion()
 	})
+	watch.AddTopic(hub, protocol.RestrictionTopic, func(ctx context.Context) (*protocol.RestrictionMark, error) {
+		return s.Access.GetClusterRestrictionMark(ctx)
+	})
 	return hub
 }
 

@@ -33,7 +33,8 @@ var (
 		ListHistory.Descriptor:   ForwardIdempotent,
 		ListChanges.Descriptor:   ForwardIdempotent,
 
-		ReadDirectories.Descriptor: ForwardIdempotent,
+		ReadDirectories.Descriptor:    ForwardIdempotent,
+		GetRestrictionMark.Descriptor: ForwardIdempotent,
 
 		OpenView.Descriptor:              ForwardIdempotent,
 		DiffTrees.Descriptor:             ForwardIdempotent,

@@ -102,7 +102,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
-		AuthorizeUpload.Descriptor, ReadDirectories.Descriptor,
+		AuthorizeUpload.Descriptor, ReadDirectories.Descriptor, GetRestrictionMark.Descriptor,
 		ListSnapshots.Descriptor, ListSnapshotSchedules.Descriptor, OpenView.Descriptor, DiffTrees.Descriptor,
 		ListVersionRoots.Descriptor, GetVersionDescriptions.Descriptor, ListPins.Descriptor,
 		ListChanges.Descriptor, WatchChanges.Descriptor, ListChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
