@@ -28,8 +28,13 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if in.Flags&syscall.O_TRUNC != 0 {
 		h.publisher.divertInterruptedDraft(h.inodes.getInode(in.NodeId))
 	}
+	checkedInfo := h.inodes.getInode(in.NodeId).getInfo()
 	handle, err := h.openInode(&in.InHeader, in.Flags)
 	if err != nil {
+		return h.convertError(err)
+	}
+	if err := h.confirmPermissions(&in.InHeader, checkedInfo, handle); err != nil {
+		h.publisher.releaseAndLog(handle)
 		return h.convertError(err)
 	}
 	if err := h.checkDatabaseLog(h.inodes.getLocation(handle.inode)); err != nil {

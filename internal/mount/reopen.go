@@ -29,6 +29,20 @@ func (h *openHandler) isReopen(header *fuse.InHeader) bool {
 		h.processes.HasPathDescriptor(int(header.Pid), h.getFileID(h.inodes.getInode(header.NodeId)))
 }
 
+// confirmPermissions returns ESTALE if no lookup has preceded the open of handle, and that has found other permissions
+// than checkedInfo's. The kernel then repeats its check and the OPEN.
+func (h *openHandler) confirmPermissions(
+	header *fuse.InHeader, checkedInfo cowstore.FileInfo, handle *fileHandle,
+) error {
+	current := h.inodes.getInode(header.NodeId).getInfo()
+	if current.Mode == checkedInfo.Mode && h.hasSamePermissions(checkedInfo, current) ||
+		!handle.isReopened.Load() && !(handle.IsWriter() && h.isReopen(header)) {
+		return nil
+	}
+	h.server.InodeNotify(header.NodeId, -1, 0)
+	return syscall.ESTALE
+}
+
 // reopenInode serves an open that reaches a superseded inode without a lookup, through /proc/self/fd/N or a bind mount.
 // It takes over pending, whose handle is on the current inode.
 func (h *openHandler) reopenInode(pending *retry, isWriter bool) (*fileHandle, error) {

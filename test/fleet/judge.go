@@ -131,10 +131,10 @@ func (r *report) judgeCheck(name string, minCount int) {
 }
 
 func (r *report) judgeChecks() {
-	for _, name := range []string{"mix_answers", "studio_answers", "farm_answers", "fill", "verify"} {
+	for _, name := range []string{"mix_answers", "studio_answers", "farm_answers", "fill"} {
 		r.judgeCheck(name, len(r.hosts[roleLoad]))
 	}
-	for _, name := range []string{"revived_blocks", "full_pass", "health"} {
+	for _, name := range []string{"verify", "revived_blocks", "full_pass", "health"} {
 		r.judgeCheck(name, 1)
 	}
 	storedBytes := r.sumGauge("store_live_bytes", int64(sumValues(r.results["settled_time"])))

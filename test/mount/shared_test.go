@@ -26,6 +26,7 @@ func TestSharedMount(t *testing.T) {
 		"a local file system's permissions": testLocalPermissions,
 		"other clients' entries":            testOwnersOfOtherClients,
 		"another machine's chmod":           testRemotePermissionChange,
+		"a reopen after a chmod":            testReopenAfterRemotePermissionChange,
 		"a killed mount":                    testSharedRecovery,
 		"snapshots":                         testSharedSnapshots,
 		"fstab":                             testFstab,
@@ -67,6 +68,29 @@ func testOwnersOfOtherClients(t *testing.T, m *mount) {
 	})
 	require.Equal(t, "2001:3000 2001:3000 2002:0 2001:7 0:0",
 		m.runScript("cd clone; echo $(stat -c %u:%g implicit implicit/put given copy moved)"))
+}
+
+// testReopenAfterRemotePermissionChange opens through /proc, which sends no LOOKUP.
+func testReopenAfterRemotePermissionChange(t *testing.T, m *mount) {
+	peer := m.startPeer()
+	const script = `python3 - %s <<'PYTHON'
+import os, sys
+for flags in os.O_RDONLY, os.O_WRONLY | os.O_TRUNC:
+    for mode in 0o600, 0o676:
+        os.chmod(sys.argv[1], 0o666)
+        descriptor = os.open("scene", os.O_PATH)
+        os.chmod(sys.argv[1], mode)
+        os.seteuid(2002)
+        try:
+            os.close(os.open(f"/proc/self/fd/{descriptor}", flags))
+            print("opened", end=" ")
+        except PermissionError:
+            print("refused", end=" ")
+        os.seteuid(0)
+        print(os.stat("scene").st_size)
+PYTHON`
+	peer.runScript("echo -n secret > scene")
+	require.Equal(t, "refused 6\nopened 6\nrefused 6\nopened 0", m.runScript(fmt.Sprintf(script, peer.getPath("scene"))))
 }
 
 func testRemotePermissionChange(t *testing.T, m *mount) {
