@@ -87,7 +87,9 @@ func newSnapshotNodeTable(root *openedSnapshot) *snapshotNodeTable {
 	}
 	if root != nil {
 		tree := &snapshotTree{snapshotID: root.getID(), opened: root}
-		t.byID[fuse.FUSE_ROOT_ID] = &snapshotNode{id: fuse.FUSE_ROOT_ID, tree: tree, inode: root.root.Inode, isDirectory: true}
+		t.byID[fuse.FUSE_ROOT_ID] = &snapshotNode{
+			id: fuse.FUSE_ROOT_ID, tree: tree, inode: root.root.Inode, isDirectory: true,
+		}
 	}
 	return t
 }

@@ -165,7 +165,11 @@ func testRemovedSnapshotGrant(t *testing.T, m *mount) {
 		user, configPath := fmt.Sprint("restricted-reader-", index), path.Join(t.TempDir(), "reader.toml")
 		m.cluster.MustRun(t, "user", "add", user, "--output", configPath)
 		m.cluster.MustRun(t, "grant", user, "read", m.root)
-		peer := m.startPeer([][]string{{"--snapshot", "approved", "--config", configPath}, {"--config", configPath}}[index]...)
+		flags := []string{"--config", configPath}
+		if prefix == "." {
+			flags = append(flags, "--snapshot", "approved")
+		}
+		peer := m.startPeer(flags...)
 		// The descriptor keeps the directory in the kernel, as a working directory does.
 		directory := peer.openFile(prefix+"/secret", os.O_RDONLY)
 		require.Equal(t, "content", peer.runScript("cd "+prefix+"; ls -lR >/dev/null; cat secret/read"))
