@@ -61,7 +61,7 @@ lint-shell:
 
 # The catalog's busiest messages, and the files that they import, get codecs without reflection.
 ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands history rows) \
-	$(patsubst %,internal/model/protocol/%.proto,access changes commits common files leases locks mount_cache)
+	$(patsubst %,internal/model/protocol/%.proto,access changes commits common files leases locks mirror mount_cache)
 
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:

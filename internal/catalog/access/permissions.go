@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -17,6 +18,9 @@ type Permissions struct {
 	// grants are sorted by path, so each follows those above it.
 	grants  []*protocol.Grant
 	isAdmin bool
+	// reservesStaging is set from feature level 3 on: see findPathLevel.
+	reservesStaging bool
+	stagingPath     string
 }
 
 var sharedUsers = state.SharedRows[protocol.User]{Table: users}
@@ -30,7 +34,10 @@ func LoadPermissions(reader state.Reader, peer rpc.Peer) Permissions {
 	if user == nil || user.CredentialId != peer.CredentialID {
 		return Permissions{user: peer.Name}
 	}
-	return Permissions{user: peer.Name, grants: user.Grants, isAdmin: user.Admin}
+	return Permissions{
+		user: peer.Name, grants: user.Grants, isAdmin: user.Admin,
+		reservesStaging: state.GetLevel(reader) >= feature.Level3,
+	}
 }
 
 // IsAdmin reports whether every path is writable without a grant.
@@ -38,7 +45,7 @@ func (p Permissions) IsAdmin() bool { return p.isAdmin }
 
 // Allows reports whether the caller has level at path.
 func (p Permissions) Allows(level protocol.Grant_Level, path string) bool {
-	return p.isAdmin || findLevel(p.grants, path) >= level
+	return p.isAdmin || p.findPathLevel(path) >= level
 }
 
 // IsVisible reports whether path is readable, or is an ancestor of a readable path.

@@ -120,6 +120,7 @@ func splitRename(rename *protocol.Change) (removal, addition *protocol.Change) {
 	removal.Kind, removal.Path, removal.Parent = protocol.Change_REMOVED, rename.OldPath, rename.OldParent
 	if rename.OldInode != 0 {
 		addition.Kind, removal.Inode, removal.Version = protocol.Change_MODIFIED, rename.OldInode, rename.OldVersion
+		addition.BaseVersion = rename.OldVersion
 	}
 	return removal, addition
 }

@@ -36,7 +36,8 @@ func (s *holderSearch) loadDirectory(inode uint64) *searchedDirectory {
 		key := state.NewKey(inode)
 		directory = &searchedDirectory{location: locations.Get(s.reader, key)}
 		// A directory has no row of snapshotDirectories unless its last parent's counts it.
-		if parent := s.directories[directory.location.GetParent()]; parent == nil || parent.snapshots.GetChildCount() > 0 {
+		parent := s.directories[directory.location.GetParent()]
+		if parent == nil || parent.snapshots.GetChildCount() > 0 || s.summary.HasRelocatedDirectories {
 			directory.snapshots = snapshotDirectories.Get(s.reader, key)
 		}
 		s.directories[inode] = directory

@@ -105,6 +105,7 @@ func describeSnapshot(id uint64, path string, row *catalogpb.SnapshotRow) *proto
 	return &protocol.Snapshot{
 		Id: id, Path: path, Name: row.Name, User: row.User, Revision: row.Revision, CreatedTime: row.CreatedTime,
 		ExpiryTime: row.ExpiryTime, HeldBytes: row.HeldBytes, IsScheduled: row.IsScheduled,
+		Directory: row.Directory, SourceId: row.SourceId,
 	}
 }
 

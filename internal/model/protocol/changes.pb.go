@@ -99,8 +99,10 @@ type Change struct {
 	// Unix nanoseconds.
 	Time int64 `protobuf:"fixed64,13,opt,name=time,proto3" json:"time,omitempty"`
 	// The source of a rename over a file. That gives the destination a new version, and deletes the source.
-	OldInode      uint64 `protobuf:"varint,14,opt,name=old_inode,json=oldInode,proto3" json:"old_inode,omitempty"`
-	OldVersion    uint64 `protobuf:"varint,15,opt,name=old_version,json=oldVersion,proto3" json:"old_version,omitempty"`
+	OldInode   uint64 `protobuf:"varint,14,opt,name=old_inode,json=oldInode,proto3" json:"old_inode,omitempty"`
+	OldVersion uint64 `protobuf:"varint,15,opt,name=old_version,json=oldVersion,proto3" json:"old_version,omitempty"`
+	// The version from which the content derives, if that is known and is not the file's previous one.
+	BaseVersion   uint64 `protobuf:"varint,16,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -236,6 +238,13 @@ func (x *Change) GetOldInode() uint64 {
 func (x *Change) GetOldVersion() uint64 {
 	if x != nil {
 		return x.OldVersion
+	}
+	return 0
+}
+
+func (x *Change) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
 	}
 	return 0
 }
@@ -725,7 +734,7 @@ var File_internal_model_protocol_changes_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	"\n" +
-	"%internal/model/protocol/changes.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xf5\x03\n" +
+	"%internal/model/protocol/changes.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\x98\x04\n" +
 	"\x06Change\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.cowstore.Change.KindR\x04kind\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x19\n" +
@@ -744,7 +753,8 @@ const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	"\x04time\x18\r \x01(\x10R\x04time\x12\x1b\n" +
 	"\told_inode\x18\x0e \x01(\x04R\boldInode\x12\x1f\n" +
 	"\vold_version\x18\x0f \x01(\x04R\n" +
-	"oldVersion\"I\n" +
+	"oldVersion\x12!\n" +
+	"\fbase_version\x18\x10 \x01(\x04R\vbaseVersion\"I\n" +
 	"\x04Kind\x12\t\n" +
 	"\x05ADDED\x10\x00\x12\f\n" +
 	"\bMODIFIED\x10\x01\x12\v\n" +

@@ -49,6 +49,13 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BaseVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.OldVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldVersion))
 		i--
@@ -627,6 +634,9 @@ func (m *Change) SizeVT() (n int) {
 	if m.OldVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OldVersion))
 	}
+	if m.BaseVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BaseVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1137,6 +1147,25 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OldVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseVersion", wireType)
+			}
+			m.BaseVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BaseVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

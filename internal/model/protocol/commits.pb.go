@@ -83,7 +83,7 @@ type AttributeChanges struct {
 	ModifiedTime             *int64                 `protobuf:"varint,2,opt,name=modified_time,json=modifiedTime,proto3,oneof" json:"modified_time,omitempty"`
 	SetExtendedAttributes    []*ExtendedAttribute   `protobuf:"bytes,3,rep,name=set_extended_attributes,json=setExtendedAttributes,proto3" json:"set_extended_attributes,omitempty"`
 	RemoveExtendedAttributes []string               `protobuf:"bytes,4,rep,name=remove_extended_attributes,json=removeExtendedAttributes,proto3" json:"remove_extended_attributes,omitempty"`
-	// It has no effect below feature level 3.
+	// It has no effect below feature level 3. In the commit of a mirror, it also removes the IDs that it lacks.
 	Ownership     *Ownership `protobuf:"bytes,40,opt,name=ownership,proto3" json:"ownership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -770,7 +770,9 @@ type CommitRequest struct {
 	// From the holder of a turn, at feature level 3: its new tree nodes, for the next holders. They are not logged.
 	TreeNodes []*TreeNode `protobuf:"bytes,20,rep,name=tree_nodes,json=treeNodes,proto3" json:"tree_nodes,omitempty"`
 	// At feature level 3, the commit does not revoke this owner's copies of directories. Its result has their changes.
-	CacheOwner    uint64 `protobuf:"fixed64,25,opt,name=cache_owner,json=cacheOwner,proto3" json:"cache_owner,omitempty"`
+	CacheOwner uint64 `protobuf:"fixed64,25,opt,name=cache_owner,json=cacheOwner,proto3" json:"cache_owner,omitempty"`
+	// From feature level 3 on.
+	Mirror        *MirrorUpdate `protobuf:"bytes,35,opt,name=mirror,proto3" json:"mirror,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -845,6 +847,13 @@ func (x *CommitRequest) GetCacheOwner() uint64 {
 		return x.CacheOwner
 	}
 	return 0
+}
+
+func (x *CommitRequest) GetMirror() *MirrorUpdate {
+	if x != nil {
+		return x.Mirror
+	}
+	return nil
 }
 
 // CommitResult is a logged outcome: committed if refusal is absent, otherwise refused for good.
@@ -1260,7 +1269,7 @@ var File_internal_model_protocol_commits_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\n" +
-	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\x1a)internal/model/protocol/mount_cache.proto\">\n" +
+	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\x1a$internal/model/protocol/mirror.proto\x1a)internal/model/protocol/mount_cache.proto\">\n" +
 	"\fPrecondition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\xb6\x02\n" +
@@ -1315,7 +1324,7 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\aAttempt\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12'\n" +
-	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xbe\x02\n" +
+	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xee\x02\n" +
 	"\rCommitRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x127\n" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
@@ -1326,7 +1335,8 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\n" +
 	"tree_nodes\x18\x14 \x03(\v2\x12.cowstore.TreeNodeR\ttreeNodes\x12\x1f\n" +
 	"\vcache_owner\x18\x19 \x01(\x06R\n" +
-	"cacheOwner\"\xcf\x02\n" +
+	"cacheOwner\x12.\n" +
+	"\x06mirror\x18# \x01(\v2\x16.cowstore.MirrorUpdateR\x06mirror\"\xcf\x02\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
@@ -1398,10 +1408,11 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*LockSet)(nil),                   // 20: cowstore.LockSet
 	(*DirectoryName)(nil),             // 21: cowstore.DirectoryName
 	(*TreeNode)(nil),                  // 22: cowstore.TreeNode
-	(*Error)(nil),                     // 23: cowstore.Error
-	(*FileInfo)(nil),                  // 24: cowstore.FileInfo
-	(*CacheUpdate)(nil),               // 25: cowstore.CacheUpdate
-	(*View)(nil),                      // 26: cowstore.View
+	(*MirrorUpdate)(nil),              // 23: cowstore.MirrorUpdate
+	(*Error)(nil),                     // 24: cowstore.Error
+	(*FileInfo)(nil),                  // 25: cowstore.FileInfo
+	(*CacheUpdate)(nil),               // 26: cowstore.CacheUpdate
+	(*View)(nil),                      // 27: cowstore.View
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1422,20 +1433,21 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	2,  // 15: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
 	21, // 16: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
 	22, // 17: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
-	23, // 18: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	24, // 19: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	24, // 20: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	25, // 21: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
-	9,  // 22: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 23: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	21, // 24: cowstore.MergeRequest.unlocked_names:type_name -> cowstore.DirectoryName
-	9,  // 25: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	26, // 26: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	23, // 18: cowstore.CommitRequest.mirror:type_name -> cowstore.MirrorUpdate
+	24, // 19: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	25, // 20: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	25, // 21: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	26, // 22: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
+	9,  // 23: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 24: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	21, // 25: cowstore.MergeRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	9,  // 26: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	27, // 27: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }
@@ -1446,6 +1458,7 @@ func file_internal_model_protocol_commits_proto_init() {
 	file_internal_model_protocol_common_proto_init()
 	file_internal_model_protocol_files_proto_init()
 	file_internal_model_protocol_locks_proto_init()
+	file_internal_model_protocol_mirror_proto_init()
 	file_internal_model_protocol_mount_cache_proto_init()
 	file_internal_model_protocol_commits_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_model_protocol_commits_proto_msgTypes[2].OneofWrappers = []any{

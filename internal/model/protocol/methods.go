@@ -104,6 +104,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
 		AuthorizeUpload.Descriptor, ReadDirectories.Descriptor, GetRestrictionMark.Descriptor,
 		ListSnapshots.Descriptor, ListSnapshotSchedules.Descriptor, OpenView.Descriptor, DiffTrees.Descriptor,
+		GetMirror.Descriptor, ReadMirrorEntries.Descriptor, ListMirrorChanges.Descriptor,
 		ListVersionRoots.Descriptor, GetVersionDescriptions.Descriptor, ListPins.Descriptor,
 		ListChanges.Descriptor, WatchChanges.Descriptor, ListChangeKeys.Descriptor, ReadChangeFeeds.Descriptor:
 		return true

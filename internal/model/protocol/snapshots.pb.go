@@ -87,8 +87,11 @@ type Snapshot struct {
 	CreatedTime int64 `protobuf:"fixed64,6,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	ExpiryTime  int64 `protobuf:"fixed64,7,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	// An upper bound on the bytes that no current or retained version uses, of the versions assigned to this snapshot.
-	HeldBytes     uint64 `protobuf:"varint,8,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
-	IsScheduled   bool   `protobuf:"varint,9,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	HeldBytes   uint64 `protobuf:"varint,8,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	IsScheduled bool   `protobuf:"varint,9,opt,name=is_scheduled,json=isScheduled,proto3" json:"is_scheduled,omitempty"`
+	Directory   uint64 `protobuf:"varint,10,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The id in the source of the mirror that has created the snapshot, or 0.
+	SourceId      uint64 `protobuf:"varint,11,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +187,20 @@ func (x *Snapshot) GetIsScheduled() bool {
 		return x.IsScheduled
 	}
 	return false
+}
+
+func (x *Snapshot) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *Snapshot) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
+	}
+	return 0
 }
 
 // The result of CreateSnapshot has one file, with the snapshot's id as its version.
@@ -947,7 +964,7 @@ var File_internal_model_protocol_snapshots_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_snapshots_proto_rawDesc = "" +
 	"\n" +
-	"'internal/model/protocol/snapshots.proto\x12\bcowstore\x1a%internal/model/protocol/commits.proto\x1a#internal/model/protocol/files.proto\"\xf8\x01\n" +
+	"'internal/model/protocol/snapshots.proto\x12\bcowstore\x1a%internal/model/protocol/commits.proto\x1a#internal/model/protocol/files.proto\"\xb3\x02\n" +
 	"\bSnapshot\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -959,7 +976,10 @@ const file_internal_model_protocol_snapshots_proto_rawDesc = "" +
 	"expiryTime\x12\x1d\n" +
 	"\n" +
 	"held_bytes\x18\b \x01(\x04R\theldBytes\x12!\n" +
-	"\fis_scheduled\x18\t \x01(\bR\visScheduled\"\x88\x01\n" +
+	"\fis_scheduled\x18\t \x01(\bR\visScheduled\x12\x1c\n" +
+	"\tdirectory\x18\n" +
+	" \x01(\x04R\tdirectory\x12\x1b\n" +
+	"\tsource_id\x18\v \x01(\x04R\bsourceId\"\x88\x01\n" +
 	"\x15CreateSnapshotRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +

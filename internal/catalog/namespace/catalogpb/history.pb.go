@@ -817,8 +817,10 @@ type SnapshotRow struct {
 	// Only pins prevent the release. Dropping the last one queues it again.
 	IsReleaseDeferred bool   `protobuf:"varint,12,opt,name=is_release_deferred,json=isReleaseDeferred,proto3" json:"is_release_deferred,omitempty"`
 	HeldBytes         uint64 `protobuf:"varint,13,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The ID in the source of the mirror that has created the snapshot, or 0.
+	SourceId      uint64 `protobuf:"varint,14,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotRow) Reset() {
@@ -938,6 +940,13 @@ func (x *SnapshotRow) GetIsReleaseDeferred() bool {
 func (x *SnapshotRow) GetHeldBytes() uint64 {
 	if x != nil {
 		return x.HeldBytes
+	}
+	return 0
+}
+
+func (x *SnapshotRow) GetSourceId() uint64 {
+	if x != nil {
+		return x.SourceId
 	}
 	return 0
 }
@@ -1125,10 +1134,12 @@ type SnapshotSummary struct {
 	Count       uint64 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	ReaderCount uint64 `protobuf:"varint,2,opt,name=reader_count,json=readerCount,proto3" json:"reader_count,omitempty"`
 	// No snapshot has a higher revision.
-	LastRevision  uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
-	HeldBytes     uint64 `protobuf:"varint,5,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastRevision uint64 `protobuf:"varint,4,opt,name=last_revision,json=lastRevision,proto3" json:"last_revision,omitempty"`
+	HeldBytes    uint64 `protobuf:"varint,5,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
+	// A mirror has given a SnapshotDirectory another parent than that of its last location.
+	HasRelocatedDirectories bool `protobuf:"varint,6,opt,name=has_relocated_directories,json=hasRelocatedDirectories,proto3" json:"has_relocated_directories,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SnapshotSummary) Reset() {
@@ -1187,6 +1198,13 @@ func (x *SnapshotSummary) GetHeldBytes() uint64 {
 		return x.HeldBytes
 	}
 	return 0
+}
+
+func (x *SnapshotSummary) GetHasRelocatedDirectories() bool {
+	if x != nil {
+		return x.HasRelocatedDirectories
+	}
+	return false
 }
 
 // HeldVersion is what a version that only snapshots keep is charged, and to whom.
@@ -1433,7 +1451,7 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\vPurgeTotals\x12#\n" +
 	"\rversion_count\x18\x01 \x01(\x04R\fversionCount\x12#\n" +
 	"\rlogical_bytes\x18\x02 \x01(\x04R\flogicalBytes\x12\x18\n" +
-	"\aholders\x18\x03 \x03(\x04R\aholders\"\x9d\x03\n" +
+	"\aholders\x18\x03 \x03(\x04R\aholders\"\xba\x03\n" +
 	"\vSnapshotRow\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x12\n" +
@@ -1452,7 +1470,8 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"is_removed\x18\v \x01(\bR\tisRemoved\x12.\n" +
 	"\x13is_release_deferred\x18\f \x01(\bR\x11isReleaseDeferred\x12\x1d\n" +
 	"\n" +
-	"held_bytes\x18\r \x01(\x04R\theldBytes\"\xde\x01\n" +
+	"held_bytes\x18\r \x01(\x04R\theldBytes\x12\x1b\n" +
+	"\tsource_id\x18\x0e \x01(\x04R\bsourceId\"\xde\x01\n" +
 	"\x11SnapshotDirectory\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1f\n" +
@@ -1466,13 +1485,14 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x03ids\x18\x01 \x03(\x06R\x03ids\x12\x1c\n" +
 	"\trevisions\x18\x02 \x03(\x06R\trevisions\"#\n" +
 	"\x11SnapshotReference\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\x04R\x02id\"\x8e\x01\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\"\xca\x01\n" +
 	"\x0fSnapshotSummary\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x04R\x05count\x12!\n" +
 	"\freader_count\x18\x02 \x01(\x04R\vreaderCount\x12#\n" +
 	"\rlast_revision\x18\x04 \x01(\x04R\flastRevision\x12\x1d\n" +
 	"\n" +
-	"held_bytes\x18\x05 \x01(\x04R\theldBytes\"\xb3\x01\n" +
+	"held_bytes\x18\x05 \x01(\x04R\theldBytes\x12:\n" +
+	"\x19has_relocated_directories\x18\x06 \x01(\bR\x17hasRelocatedDirectories\"\xb3\x01\n" +
 	"\vHeldVersion\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x14\n" +
 	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\x12\x12\n" +

@@ -889,6 +889,11 @@ func (m *SnapshotRow) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceId))
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.HeldBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBytes))
 		i--
@@ -1173,6 +1178,16 @@ func (m *SnapshotSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasRelocatedDirectories {
+		i--
+		if m.HasRelocatedDirectories {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.HeldBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBytes))
@@ -1661,6 +1676,9 @@ func (m *SnapshotRow) SizeVT() (n int) {
 	if m.HeldBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldBytes))
 	}
+	if m.SourceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1739,6 +1757,9 @@ func (m *SnapshotSummary) SizeVT() (n int) {
 	}
 	if m.HeldBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HeldBytes))
+	}
+	if m.HasRelocatedDirectories {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4449,6 +4470,25 @@ func (m *SnapshotRow) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceId", wireType)
+			}
+			m.SourceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4994,6 +5034,26 @@ func (m *SnapshotSummary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasRelocatedDirectories", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasRelocatedDirectories = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
