@@ -39,14 +39,14 @@ func (e *environment) CallWitness(
 	}()
 }
 
-// ObserveHeartbeats is an argument of rpc.Mux.Wrap. It lets a recovery find the block servers that its disk lacks.
+// ObserveHeartbeats is an argument of rpc.Mux.Wrap. It lets a replica find the block servers that its disk lacks.
 func (r *Replica) ObserveHeartbeats(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 	if method != protocol.SendServerHeartbeat.Descriptor {
 		return next
 	}
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		var request protocol.ServerHeartbeatRequest
-		if r.Statistics().IsRecovering && proto.Unmarshal(body, &request) == nil {
+		if r.Statistics().NeedsWitnesses && proto.Unmarshal(body, &request) == nil {
 			server := core.BlockServer{Name: request.Registration.GetName(), Address: request.Registration.GetAddress()}
 			r.inputs.push(func() { r.node.ObserveBlockServer(server) })
 		}

@@ -129,7 +129,7 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 
 func (n *Engine) createComponents(local *consensuspb.LocalState) {
 	n.fence = fence{engine: n, level: feature.Decode(local.FeatureLevel), generations: local.Generations}
-	n.peers, n.witnesses = peerTable{engine: n, processID: n.drawID()}, newWitnessTracker(n)
+	n.peers, n.witnesses, n.eraCheck = peerTable{engine: n, processID: n.drawID()}, newWitnessTracker(n), newEraCheck(n)
 	n.router.engine, n.polls.engine, n.election.engine, n.transfer.engine, n.members.engine = n, n, n, n, n
 	n.images.engine, n.status.engine, n.writer.engine, n.applier.engine, n.proposals.engine = n, n, n, n, n
 	n.reads, n.pacer = readQueue{engine: n, requestID: n.peers.processID}, pacer{engine: n}
@@ -160,7 +160,7 @@ func (n *Engine) checkDisk(contents raftlog.Contents, isComplete, isStale bool) 
 	default:
 		n.beginIncarnation(&write{}, func() {
 			n.startRaft()
-			n.beginEraCheck()
+			n.eraCheck.pollWitnesses()
 		})
 	}
 }
@@ -236,6 +236,7 @@ func (n *Engine) retryOperations() {
 		n.members.advanceMembership()
 	case n.raft != nil && n.election.leaderID == raft.None:
 		n.polls.pollForReplacement()
+		n.eraCheck.pollWitnesses()
 	default:
 		n.reads.expireReads()
 	}
@@ -269,7 +270,7 @@ func (n *Engine) Stop() {
 	if n.recovery != nil {
 		n.recovery.abortOverride()
 	}
-	n.raft, n.eraCheck.membership = nil, nil
+	n.raft = nil
 	n.election.observeRole(raft.SoftState{})
 	n.proposals.abandonProposals()
 	n.proposals.flushProposals(false)

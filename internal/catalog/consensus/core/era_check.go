@@ -1,8 +1,6 @@
 package core
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
@@ -10,68 +8,78 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const (
-	// eraCheckTimeout bounds the wait for silent witnesses, because a catalog must also start without block servers.
-	eraCheckTimeout = 20 * time.Second
-	// A call that fails within refusalTimeout has found no process, and is not repeated.
-	refusalTimeout = time.Second
-)
-
-// eraCheck keeps a process that started without a recovery from campaigning until it has asked the witnesses whether a
-// restore or an override has replaced its catalog meanwhile.
+// eraCheck keeps a process that started without a recovery from campaigning until it knows that no restore or override
+// has replaced its catalog meanwhile. Either stores its era on a majority of the witnesses, so silence proves nothing.
 type eraCheck struct {
 	engine *Engine
-	// membership is nil once the check has ended.
-	membership *consensuspb.Membership
-	deadline   time.Duration
-	// hasAnswered is keyed by name, and is false for a witness that does not run.
-	hasAnswered map[string]bool
-	// witnessedEnd is the highest committed entry that they reported. It outlasts the check.
+	// isConfirmed is set by a majority of the witnesses, by a recovery, or by a leader or candidate, whose own check
+	// has ended.
+	isConfirmed bool
+	// hasRecord is keyed by name, and isCallPending by address.
+	hasRecord, isCallPending map[string]bool
+	// witnessedEnd is the highest committed entry that the witnesses reported. It outlasts the check.
 	witnessedEnd position
 }
 
-func (n *Engine) beginEraCheck() {
-	n.eraCheck = eraCheck{
-		engine: n, membership: n.storage.getCommittedMembership(), deadline: n.env.Now() + eraCheckTimeout,
-		hasAnswered: map[string]bool{},
-	}
-	for _, witness := range n.eraCheck.membership.GetWitnesses() {
-		n.eraCheck.pollWitness(witness)
+func newEraCheck(engine *Engine) eraCheck {
+	return eraCheck{engine: engine, hasRecord: map[string]bool{}, isCallPending: map[string]bool{}}
+}
+
+func (c *eraCheck) pollWitnesses() {
+	for _, witness := range c.engine.storage.getCommittedMembership().GetWitnesses() {
+		c.pollWitness(BlockServer{Name: witness.Name, Address: witness.Address})
 	}
 }
 
-func (c *eraCheck) pollWitness(witness *consensuspb.Witness) {
-	n, startTime := c.engine, c.engine.env.Now()
-	n.env.CallWitness(witness.Address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, err error) {
-		ownEra := block.GetEra(max(n.storage.getEnd().index, n.state.AssignedIndex))
-		if witnessed := getRecordPosition(state.GetRecord()); block.GetEra(witnessed.index) == ownEra &&
-			c.witnessedEnd.isBelow(witnessed) {
-			c.witnessedEnd = witnessed
-		}
-		switch {
-		case !c.isPending():
-		case err != nil && n.env.Now()-startTime >= refusalTimeout:
-			c.pollWitness(witness)
-		case block.GetEra(state.GetRecord().GetIndex()) > ownEra:
-			n.rollbackWitness = witness.Name
-		default:
-			c.hasAnswered[witness.Name] = err == nil
+func (c *eraCheck) pollWitness(server BlockServer) {
+	n := c.engine
+	if !c.isPending() || c.hasRecord[server.Name] || c.isCallPending[server.Address] ||
+		n.storage.getCommittedMembership().FindWitness(server.Name) == nil {
+		return
+	}
+	c.isCallPending[server.Address] = true
+	n.env.CallWitness(server.Address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, _ error) {
+		delete(c.isCallPending, server.Address)
+		if state.GetRecord() != nil {
+			c.observeRecord(state.Name, getRecordPosition(state.Record))
 		}
 	})
 }
 
-// isPending ends the check once it has a result. A leader has passed it, and a recovery asks the witnesses itself.
+func (c *eraCheck) observeRecord(witnessName string, witnessed position) {
+	n := c.engine
+	era, ownEra := block.GetEra(witnessed.index), block.GetEra(max(n.storage.getEnd().index, n.state.AssignedIndex))
+	if era == ownEra && c.witnessedEnd.isBelow(witnessed) {
+		c.witnessedEnd = witnessed
+	}
+	if era <= ownEra {
+		c.hasRecord[witnessName] = true
+	} else if c.isPending() {
+		n.rollbackWitness = witnessName
+	}
+}
+
+// isPending is false during a recovery, which asks the witnesses itself.
 func (c *eraCheck) isPending() bool {
-	if c.membership == nil {
+	if c.isConfirmed || c.engine.raft == nil {
 		return false
 	}
-	n := c.engine
-	missing := c.membership.ListMissingWitnesses(func(name string) bool { return c.hasAnswered[name] })
-	if len(missing) == 0 || len(c.hasAnswered) == len(c.membership.Witnesses) || n.env.Now() >= c.deadline ||
-		n.election.leaderID != raft.None || n.raft == nil {
-		c.membership = nil
+	c.isConfirmed = c.engine.election.leaderID != raft.None || len(c.listMissingWitnesses()) == 0
+	return !c.isConfirmed
+}
+
+func (c *eraCheck) listMissingWitnesses() []string {
+	return c.engine.storage.getCommittedMembership().ListMissingWitnesses(func(name string) bool {
+		return c.hasRecord[name]
+	})
+}
+
+// findObstacle returns nil unless the check is pending.
+func (c *eraCheck) findObstacle() *consensuspb.Obstacle {
+	if !c.isPending() {
+		return nil
 	}
-	return c.membership != nil
+	return describeMissingWitnesses(c.listMissingWitnesses(), c.engine.config.Name)
 }
 
 // lacksWitnessedEntry reports whether a log that ends at end lacks a committed entry. Raft would elect it only with the

@@ -110,9 +110,10 @@ func (r *recovery) pollWitness(address string) {
 	})
 }
 
-// ObserveBlockServer tells a recovering replica of a running block server. It needs one if its membership lists no
-// witness, or lists one at an address that has changed.
+// ObserveBlockServer tells a replica that needs its witnesses of a running block server. It needs one if its
+// membership lists no witness, or lists one at an address that has changed.
 func (n *Engine) ObserveBlockServer(server BlockServer) {
+	n.eraCheck.pollWitness(server)
 	r := n.recovery
 	if r == nil || slices.Contains(r.observedServers, server) {
 		return
@@ -210,7 +211,7 @@ func (r *recovery) copyHighestLog(complete func(term uint64, copied *write)) {
 
 // finishPoll records a vote for this replica, because an earlier process may have voted for another one in term.
 func (r *recovery) finishPoll(term uint64, result *write) {
-	r.engine.state.Term = term
+	r.engine.state.Term, r.engine.eraCheck.isConfirmed = term, true
 	r.engine.state.Vote, _ = r.getNewestIdentity()
 	r.storeResult(result)
 }

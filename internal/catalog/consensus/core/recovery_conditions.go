@@ -98,19 +98,28 @@ func (r *recovery) checkWitnessQuorum() *consensuspb.Obstacle {
 	missing := r.membership.ListMissingWitnesses(func(name string) bool {
 		return r.round.witnesses[name].GetRecord() != nil
 	})
-	command := trustDiskCommand + r.engine.config.Name + " --force"
-	switch names := strings.Join(missing, ", "); {
+	switch name := r.engine.config.Name; {
 	case len(missing) > 0:
-		return &consensuspb.Obstacle{
-			Description: "without a majority of its witnesses; these block servers are silent or empty: " + names,
-			Remedy:      "start " + names, OverrideCommand: command,
-		}
+		return describeMissingWitnesses(missing, name)
 	case len(r.round.witnesses) == 0:
 		return &consensuspb.Obstacle{
-			Description: "without an answer from a block server", Remedy: "start a block server", OverrideCommand: command,
+			Description: "without an answer from a block server", Remedy: "start a block server",
+			OverrideCommand: formatForcedOverride(name),
 		}
 	}
 	return nil
+}
+
+func describeMissingWitnesses(witnessNames []string, replicaName string) *consensuspb.Obstacle {
+	names := strings.Join(witnessNames, ", ")
+	return &consensuspb.Obstacle{
+		Description: "without a majority of its witnesses; these block servers are silent or empty: " + names,
+		Remedy:      "start " + names, OverrideCommand: formatForcedOverride(replicaName),
+	}
+}
+
+func formatForcedOverride(replicaName string) string {
+	return trustDiskCommand + replicaName + " --force"
 }
 
 // checkWitnessedEnd detects old disks that look intact.

@@ -15,7 +15,9 @@ import (
 
 // Statistics holds a replica's gauges, and its counters since the process started.
 type Statistics struct {
-	IsLeader, IsRecovering                        bool
+	IsLeader, IsRecovering bool
+	// NeedsWitnesses is true while the replica has a use for ObserveBlockServer.
+	NeedsWitnesses                                bool
 	Term, CommitIndex, AppliedIndex, DurableIndex uint64
 	// LogEntryCount is the number of durable entries in memory.
 	LogEntryCount uint64
@@ -35,6 +37,7 @@ type Statistics struct {
 func (n *Engine) Statistics() Statistics {
 	s := n.statistics
 	s.IsLeader, s.IsRecovering = n.election.isLeader(), n.recovery != nil
+	s.NeedsWitnesses = s.IsRecovering || n.eraCheck.isPending()
 	s.Term, s.CommitIndex = n.state.Term, n.state.Commit
 	s.AppliedIndex, s.DurableIndex = n.storage.applied.index, n.storage.getEnd().index
 	s.LogEntryCount = s.DurableIndex - n.storage.getBaseIndex()
@@ -49,7 +52,7 @@ func (s *statusReporter) describeState() *consensuspb.Health {
 	n := s.engine
 	health := &consensuspb.Health{
 		IsLowOnSpace: n.monitor.isDiskFull || n.truncation.isLowOnSpace || n.writer.retry != nil,
-		AppliedIndex: n.storage.applied.index,
+		AppliedIndex: n.storage.applied.index, Obstacle: n.eraCheck.findObstacle(),
 	}
 	if n.recovery != nil {
 		health.IsRecovering, health.SilentNames = true, n.recovery.listSilentMembers()

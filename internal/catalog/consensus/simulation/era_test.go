@@ -56,17 +56,61 @@ func TestRestartedMajorityOfAnEarlierEraAsksTheWitnessesFirst(t *testing.T) {
 	w.runFor(3 * time.Second)
 	require.NoError(t, c.trustDisk(false))
 	c.kill()
-	for _, s := range w.servers {
-		s.callTimeout = 3 * time.Second
-		s.stop()
-	}
+	w.stopServers()
 	a.start()
 	b.start()
-	w.requireNoService(8 * time.Second)
+	w.requireNoService(time.Minute)
+	require.Contains(t, a.requireAlert("catalog_disk_unverified").Message, "without a majority of its witnesses")
+	require.ErrorContains(t, a.trustDisk(false), "cannot choose an unused era")
+	w.requireNoService(10 * time.Second)
 	for _, s := range w.servers {
 		s.start()
 	}
 	w.requireNoService(30 * time.Second)
+}
+
+func (w *world) stopServers() {
+	for _, s := range w.servers {
+		s.stop()
+	}
+}
+
+func TestRestartedCatalogServesOnceMostWitnessesAnswerAtNewAddresses(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.waitForWitnesses(w.servers...)
+	w.stopServers()
+	c.kill()
+	a.restart()
+	b.restart()
+	w.servers[0].start()
+	w.requireNoService(5 * time.Second)
+	w.servers[1].Address = "moved"
+	w.servers[1].start()
+	w.requireProgress(a, b)
+}
+
+func TestRestartedReplicaNeedsNoWitnessBesideARunningOne(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.waitForWitnesses(w.servers...)
+	w.stopServers()
+	// Only the restarted replica can be elected, because the other lacks a commit.
+	w.commitOnlyOn(a, b)
+	b.kill()
+	a.restart()
+	w.blockPackets(nil)
+	w.requireProgress(a, c)
+}
+
+func TestForcedOverrideEndsTheWaitForWitnesses(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.waitForWitnesses(w.servers...)
+	w.stopServers()
+	for _, r := range []*replica{a, b, c} {
+		r.restart()
+	}
+	w.requireNoService(5 * time.Second)
+	require.NoError(t, a.trustDisk(true))
+	w.requireProgress(a)
 }
 
 func TestOverrideOnARemovedReplicaIsRefused(t *testing.T) {

@@ -29,8 +29,6 @@ type server struct {
 	witness *witness.Witness
 	// isRemoved takes the server off the cluster map.
 	isRemoved bool
-	// callTimeout replaces witnessCallTimeout for the calls to this server, unless it is 0.
-	callTimeout time.Duration
 }
 
 func (w *world) addServer(rack string) *server {
@@ -92,13 +90,7 @@ func (p *process) CallWitness(
 			complete(state, err)
 		}
 	}
-	timeout := witnessCallTimeout
-	for _, s := range w.servers {
-		if s.Address == address && s.callTimeout != 0 {
-			timeout = s.callTimeout
-		}
-	}
-	p.post(timeout, func() { finish(nil, errWitnessTimeout) })
+	p.post(witnessCallTimeout, func() { finish(nil, errWitnessTimeout) })
 	if !p.replica.hasAddress() || w.drawEvent(w.network.lossRate) {
 		return
 	}
@@ -114,7 +106,7 @@ func (p *process) CallWitness(
 
 // receiveHeartbeat is the heartbeat of a block server that looks for the leader.
 func (p *process) receiveHeartbeat() {
-	if w := p.replica.world; p.node.Statistics().IsRecovering && w.drawEvent(0.2) {
+	if w := p.replica.world; p.node.Statistics().NeedsWitnesses && w.drawEvent(0.2) {
 		if s := pickValue(w, w.servers...); s.witness != nil {
 			p.node.ObserveBlockServer(s.BlockServer)
 		}
