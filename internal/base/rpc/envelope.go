@@ -52,12 +52,12 @@ func getOrigin(ctx context.Context) *Peer {
 	return origin
 }
 
-// MaxBatchedLatency is the time in a handler from which a response ignores its request's batch delay. Such a request
-// has waited for something, like a turn, and others now wait for its caller.
+// MaxBatchedLatency is the time in a handler from which a response waits for no other to share a packet. Such a
+// request has waited for something, like a turn, and others now wait for its caller.
 const MaxBatchedLatency = 100 * time.Millisecond
 
-// WithBatchDelay lets each forwarded request that uses the returned context, and its response, wait for up to delay to
-// share a packet with other frames.
+// WithBatchDelay lets each forwarded request that uses the returned context wait for up to delay to share a packet
+// with other frames.
 func WithBatchDelay(ctx context.Context, delay time.Duration) context.Context {
 	return context.WithValue(ctx, batchDelayKey{}, delay)
 }

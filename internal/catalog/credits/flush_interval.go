@@ -4,8 +4,8 @@ import "time"
 
 // journal/packet-budget.md has the measurements behind these values.
 const (
-	// minFlushIntervalPerStream bounds the writes of all proxies together, and the replica's own to them, to 20,000 a
-	// second. targetFlushIntervalPerStream lowers that to 2,500 where requests take long anyway.
+	// minFlushIntervalPerStream bounds the writes of all proxies together to 20,000 a second.
+	// targetFlushIntervalPerStream lowers that to 2,500 where requests take long anyway.
 	minFlushIntervalPerStream    = 50 * time.Microsecond
 	targetFlushIntervalPerStream = 400 * time.Microsecond
 	minTargetFlushInterval       = time.Millisecond

@@ -67,7 +67,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.AwaitCredits, s.awaitCredits)
 }
 
-// GetFlushInterval returns the mean time between two writes to each proxy's connection.
+// GetFlushInterval returns the mean time between two writes of each proxy.
 func (s *Service) GetFlushInterval() time.Duration { return time.Duration(s.flushInterval.Load()) }
 
 func (s *Service) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {

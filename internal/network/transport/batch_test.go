@@ -13,7 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
 
-func TestBatchLeavesAheadOfTheNextFrameOrAtItsTimeout(t *testing.T) {
+func TestBatchLeavesWithTheNextFrameTheLastOfItsGroupOrItsTimeout(t *testing.T) {
 	listener := listen(t)
 	socket, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(t, err)
@@ -43,6 +43,18 @@ func TestBatchLeavesAheadOfTheNextFrameOrAtItsTimeout(t *testing.T) {
 	sendFrame(4, time.Millisecond)
 	sendFrame(5, time.Millisecond)
 	requireFrames(4, 5)
+
+	group := sender.joinGroup()
+	require.Same(t, group, sender.joinGroup())
+	sender.socket.lastReadAt.Add(1)
+	require.NotSame(t, group, sender.joinGroup())
+	sentBytes := sender.socket.traffic.SentBytes.Load()
+	for _, requestID := range []uint32{6, 7} {
+		require.Equal(t, sentBytes, sender.socket.traffic.SentBytes.Load())
+		header := frameHeader{kind: kindResponse, requestID: requestID, batchDelay: time.Hour, group: group}
+		require.NoError(t, sender.sendFrame(t.Context(), header, nil, nil))
+	}
+	requireFrames(6, 7)
 }
 
 func TestBatchedCallGetsItsResponse(t *testing.T) {

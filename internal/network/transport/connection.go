@@ -102,7 +102,7 @@ func (c *connection) call(
 	envelope := rpc.GetEnvelope(ctx)
 	if header.kind = kindRequest; envelope.Origin != nil {
 		header.kind, header.batchDelay = kindForwarded, rpc.GetBatchDelay(ctx)
-		body = prependOrigin(*envelope.Origin, feature.GetCaller(ctx), header.batchDelay, body)
+		body = prependOrigin(*envelope.Origin, feature.GetCaller(ctx), body)
 	}
 	if c.isProxy {
 		c.stream.socket.delayAcknowledgements()

@@ -3,8 +3,6 @@ package transport
 import (
 	"context"
 	"encoding/binary"
-	"math"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -20,9 +18,9 @@ const (
 	maxSequence   = 1<<priorityShift - 1
 )
 
-// originHeaderSize covers the role, the credential ID, the supported level and the batch delay in milliseconds. The
-// name, the release and the host follow, each after its length as a varint.
-const originHeaderSize = 1 + 8 + 4 + 1
+// originHeaderSize covers the role, the credential ID and the supported level. The name, the release and the host
+// follow, each after its length as a varint.
+const originHeaderSize = 1 + 8 + 4
 
 func encodeRequestID(sequence uint32, priority flow.Priority) uint32 {
 	return uint32(priority)<<priorityShift | sequence
@@ -33,24 +31,15 @@ func decodePriority(requestID uint32) flow.Priority {
 }
 
 // prependOrigin returns the body of a frame of kindForwarded.
-func prependOrigin(origin rpc.Peer, caller feature.Caller, batchDelay time.Duration, body []byte) []byte {
+func prependOrigin(origin rpc.Peer, caller feature.Caller, body []byte) []byte {
 	const typicalOriginSize = 96
 	encoded := append(make([]byte, 0, typicalOriginSize+len(body)), byte(origin.Role))
 	encoded = binary.LittleEndian.AppendUint64(encoded, origin.CredentialID)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(caller.SupportedLevel))
-	encoded = append(encoded, byte(min(batchDelay.Milliseconds(), math.MaxUint8)))
 	for _, text := range [...]string{origin.Name, caller.Release, caller.Host} {
 		encoded = protowire.AppendString(encoded, text)
 	}
 	return append(encoded, body...)
-}
-
-// decodeBatchDelay returns 0 unless the request is forwarded.
-func decodeBatchDelay(header frameHeader, body []byte) time.Duration {
-	if header.kind != kindForwarded || len(body) < originHeaderSize {
-		return 0
-	}
-	return time.Duration(body[originHeaderSize-1]) * time.Millisecond
 }
 
 // openEnvelope returns the context and the message of a request. The Peer of ctx is the connection's.

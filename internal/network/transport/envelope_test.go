@@ -72,7 +72,7 @@ func TestOnlyAProxyForwardsAndOnlyListedMethods(t *testing.T) {
 }
 
 func TestTruncatedOriginIsRefused(t *testing.T) {
-	encoded := prependOrigin(artist, feature.Caller{Host: "host"}, 0, nil)
+	encoded := prependOrigin(artist, feature.Caller{Host: "host"}, nil)
 	for length := range encoded {
 		_, _, err := openEnvelope(t.Context(), frameHeader{kind: kindForwarded}, encoded[:length])
 		require.ErrorIs(t, err, errcode.InvalidArgument, "length=%d", length)

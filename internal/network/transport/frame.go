@@ -42,8 +42,9 @@ type frameHeader struct {
 	timeout       time.Duration
 	bodyLength    int
 	payloadLength int
-	// batchDelay is not encoded. A sender may hold the frame for that long.
+	// batchDelay and group are not encoded. A sender may hold the frame for batchDelay, unless it is the last of group.
 	batchDelay time.Duration
+	group      *requestGroup
 }
 
 func (h frameHeader) getBodyLimit() int {

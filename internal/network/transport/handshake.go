@@ -120,9 +120,6 @@ func (s *stream) acceptHello(ctx context.Context, server *Server) (context.Conte
 		return nil, errcode.Corrupt.Errorf("decode hello: %w", err)
 	}
 	peer, err := s.identifyPeer(&hello, server.options.ClusterID)
-	if peer.IsProxy() {
-		s.pacer.getInterval = server.options.GetProxyFlushInterval
-	}
 	ctx = rpc.WithConnectionID(ctx, server.connectionCount.Add(1))
 	host, _, _ := net.SplitHostPort(s.socket.RemoteAddr().String())
 	ctx = feature.WithCaller(rpc.WithPeer(ctx, peer),

@@ -33,18 +33,44 @@ func (p *flushPacer) recordWrite() time.Duration {
 	return max(0, p.dueTime-now-flushBurst*interval)
 }
 
-// addToBatch reports whether frame will be written within delay, ahead of any frame that is sent later.
-func (s *stream) addToBatch(frame []byte, delay time.Duration) bool {
-	if delay == 0 {
+// requestGroup is the requests of one socket read. They share a read barrier or a round of the log, and so finish
+// together. Each response waits for the last one, which gives a write for each read, with almost no delay.
+type requestGroup struct {
+	// readAt is a value of rawSocket.lastReadAt.
+	readAt int64
+	// pendingCount counts the requests without a response. stream.mutex guards it.
+	pendingCount int
+}
+
+// joinGroup adds the request that the calling goroutine has just read.
+func (s *stream) joinGroup() *requestGroup {
+	readAt := s.socket.lastReadAt.Load()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.newestGroup == nil || s.newestGroup.readAt != readAt {
+		s.newestGroup = &requestGroup{readAt: readAt}
+	}
+	s.newestGroup.pendingCount++
+	return s.newestGroup
+}
+
+// addToBatch reports whether frame will be written within header.batchDelay, ahead of any frame that is sent later.
+func (s *stream) addToBatch(frame []byte, header frameHeader) bool {
+	if header.batchDelay == 0 && header.group == nil {
 		return false
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.batch)+len(frame) > maximumQueuedSize {
+	if group := header.group; group != nil {
+		if group.pendingCount--; group.pendingCount == 0 {
+			return false
+		}
+	}
+	if header.batchDelay == 0 || len(s.batch)+len(frame) > maximumQueuedSize {
 		return false
 	}
 	if s.batch = append(s.batch, frame...); s.batchTimer == nil {
-		s.batchTimer = time.AfterFunc(delay, func() {
+		s.batchTimer = time.AfterFunc(header.batchDelay, func() {
 			// A failure closes the connection, which the reader reports to the senders.
 			_ = s.runExclusiveWrite(context.Background(), func() error { return s.writeParts(s.takeBatch()) })
 		})

@@ -53,7 +53,8 @@ type ServerOptions struct {
 	// AddPendingRequests, if set, receives 1 when the transfer of a client's large request or response begins, and -1
 	// when it has ended.
 	AddPendingRequests func(ctx context.Context, difference int64)
-	// GetProxyFlushInterval, if set, returns the mean time between two writes to the connection of a proxy.
+	// GetProxyFlushInterval, if set, returns how long the response to a forwarded request may wait for the others of its
+	// requestGroup.
 	GetProxyFlushInterval func() time.Duration
 }
 
@@ -202,6 +203,9 @@ func (s *Server) receiveRequest(
 		memory.Release(cost)
 		return nil, nil
 	}
+	if header.kind == kindForwarded && s.options.GetProxyFlushInterval != nil {
+		header.group = client.joinGroup()
+	}
 	handlerContext := requests.addRequest(ctx, header)
 	return func() {
 		defer requests.executions.Done()
@@ -213,8 +217,8 @@ func (s *Server) receiveRequest(
 		defer responder.finishResponse()
 		start := sched.System.Now()
 		message, failure := s.dispatch(rpc.WithResponder(handlerContext, responder), header, request)
-		if sched.System.Now()-start < rpc.MaxBatchedLatency {
-			header.batchDelay = decodeBatchDelay(header, request.Body)
+		if header.group != nil && sched.System.Now()-start < rpc.MaxBatchedLatency {
+			header.batchDelay = s.options.GetProxyFlushInterval()
 		}
 		responder.holdUntilSent()
 		requests.cancelRequest(header.requestID)

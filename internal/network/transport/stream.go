@@ -43,6 +43,8 @@ type stream struct {
 	// batch has the frames that leave with the next write, or when batchTimer expires. That is nil without any.
 	batch      []byte
 	batchTimer *time.Timer
+	// newestGroup is nil before the first joinGroup.
+	newestGroup *requestGroup
 }
 
 // newStream wraps socket with startTLS (tls.Client or tls.Server) unless config is nil.
@@ -73,7 +75,10 @@ func (s *stream) close() { _ = s.socket.Close() }
 // sendFrame writes in the calling goroutine, which saves a wake-up for each frame.
 func (s *stream) sendFrame(ctx context.Context, header frameHeader, body []byte, payload [][]byte) error {
 	head := encodeFrameHead(header, body, sumLengths(payload))
-	if len(payload) == 0 && (s.addToBatch(head, header.batchDelay) || s.queueIfBusy(head)) {
+	if len(payload) > 0 {
+		header.batchDelay = 0
+	}
+	if s.addToBatch(head, header) || len(payload) == 0 && s.queueIfBusy(head) {
 		return nil
 	}
 	return s.runExclusiveWrite(ctx, func() error {
@@ -145,7 +150,9 @@ func (s *stream) writeParts(parts ...[]byte) (err error) {
 
 // sendResponse answers a request with message, or with failure if that is not nil.
 func (s *stream) sendResponse(ctx context.Context, request frameHeader, message rpc.Message, failure error) error {
-	header := frameHeader{kind: kindResponse, requestID: request.requestID, batchDelay: request.batchDelay}
+	header := frameHeader{
+		kind: kindResponse, requestID: request.requestID, batchDelay: request.batchDelay, group: request.group,
+	}
 	if failure != nil {
 		body, err := proto.Marshal(protocol.EncodeError(failure))
 		if err != nil {

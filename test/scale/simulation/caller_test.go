@@ -56,6 +56,33 @@ type connection struct {
 	handshakeTimer *time.Timer
 	// getOneWayQueue returns the queue of a goroutine that executes one-way requests in order.
 	getOneWayQueue func() chan<- func()
+	// newestGroup belongs to the goroutine of the network.
+	newestGroup *requestGroup
+}
+
+// requestGroup is that of package transport: the forwarded requests that have arrived in one tick.
+type requestGroup struct {
+	arrivalTime  time.Duration
+	mutex        sync.Mutex
+	pendingCount int
+}
+
+func (c *connection) joinGroup() *requestGroup {
+	if c.newestGroup == nil || c.newestGroup.arrivalTime != c.network.now {
+		c.newestGroup = &requestGroup{arrivalTime: c.network.now}
+	}
+	c.newestGroup.mutex.Lock()
+	defer c.newestGroup.mutex.Unlock()
+	c.newestGroup.pendingCount++
+	return c.newestGroup
+}
+
+// finishRequest reports whether others are pending.
+func (g *requestGroup) finishRequest() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.pendingCount--
+	return g.pendingCount > 0
 }
 
 func (n *network) newCaller(source *host, identity rpc.Peer) *caller {
@@ -129,13 +156,12 @@ func (c *connection) startOneWayQueue() chan<- func() {
 	return queue
 }
 
-// SetFlushInterval paces both directions, as a proxy's transport and the replica's do.
+// SetFlushInterval paces the requests, and bounds the wait of a response for its requestGroup.
 func (c *caller) SetFlushInterval(address string, interval time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if paced := c.connections[address]; paced != nil {
 		paced.requests.flushInterval.Store(int64(interval))
-		paced.responses.flushInterval.Store(int64(interval))
 	}
 }
 
@@ -155,14 +181,13 @@ func (c *caller) Call(
 	defer used.callCount.Add(-1)
 	sent := &call{
 		connection: used, method: method, body: bytes.Clone(body), payload: bytes.Join(payload, nil),
-		openEnvelope: rpc.GetEnvelope(ctx).Open, timeout: maxCallTimeout, answered: make(chan struct{}),
-		batchDelay: rpc.GetBatchDelay(ctx),
+		envelope: rpc.GetEnvelope(ctx), timeout: maxCallTimeout, answered: make(chan struct{}),
 	}
 	if deadline, ok := ctx.Deadline(); ok {
 		sent.timeout = min(time.Until(deadline)+time.Millisecond, maxCallTimeout)
 	}
 	size := frameOverhead + len(sent.body) + len(sent.payload)
-	c.network.sendBatched(message{&used.requests, size, sent.receiveRequest}, sent.batchDelay)
+	c.network.sendBatched(message{&used.requests, size, sent.receiveRequest}, rpc.GetBatchDelay(ctx))
 	switch {
 	case method.OneWay:
 		return rpc.Message{}, nil
@@ -199,10 +224,9 @@ type call struct {
 	*connection
 	method        *rpc.Descriptor
 	body, payload []byte
-	openEnvelope  func(context.Context) context.Context
+	envelope      rpc.Envelope
 	// As on the wire, timeout counts from the request's arrival.
 	timeout       time.Duration
-	batchDelay    time.Duration
 	cancelHandler context.CancelFunc
 
 	answered chan struct{}
@@ -214,17 +238,22 @@ func (c *call) receiveRequest() {
 	destination := c.requests.destination
 	ctx, cancel := context.WithTimeout(destination.lifetime, c.timeout)
 	c.cancelHandler = cancel
+	var group *requestGroup
+	if c.envelope.Origin != nil {
+		group = c.joinGroup()
+	}
 	execute := func() {
 		defer cancel()
 		server := destination.listener.Load()
 		server.countRequest(c.method)
-		ctx, start := c.openEnvelope(rpc.WithConnectionID(rpc.WithPeer(ctx, c.identity), c.id)), time.Now()
+		ctx, start := c.envelope.Open(rpc.WithConnectionID(rpc.WithPeer(ctx, c.identity), c.id)), time.Now()
 		response, err := server.mux.Dispatch(ctx, c.method.ID, c.body, c.payload)
-		if time.Since(start) >= rpc.MaxBatchedLatency {
-			c.batchDelay = 0
+		var batchDelay time.Duration
+		if group != nil && group.finishRequest() && time.Since(start) < rpc.MaxBatchedLatency {
+			batchDelay = time.Duration(c.requests.flushInterval.Load())
 		}
 		if !c.method.OneWay && destination.lifetime.Err() == nil {
-			c.sendResponse(response, err)
+			c.sendResponse(response, err, batchDelay)
 		}
 	}
 	if c.method.OneWay {
@@ -234,7 +263,7 @@ func (c *call) receiveRequest() {
 	}
 }
 
-func (c *call) sendResponse(response rpc.Message, err error) {
+func (c *call) sendResponse(response rpc.Message, err error, batchDelay time.Duration) {
 	size := frameOverhead + len(response.Body)
 	if response.Payload != nil {
 		size += len(response.Payload.Bytes)
@@ -242,5 +271,5 @@ func (c *call) sendResponse(response rpc.Message, err error) {
 	if c.response = response; err != nil {
 		c.response, c.err = rpc.Message{}, errcode.Convert(err)
 	}
-	c.network.sendBatched(message{&c.responses, size, func() { close(c.answered) }}, c.batchDelay)
+	c.network.sendBatched(message{&c.responses, size, func() { close(c.answered) }}, batchDelay)
 }
