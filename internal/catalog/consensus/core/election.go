@@ -12,6 +12,8 @@ const (
 	// leaderTimeoutTicks of silence make a follower forget its leader, and so grant pre-votes. The timeout counts ticks,
 	// not time, so that a follower's own pause does not expire it.
 	leaderTimeoutTicks = 23
+	// stoppedLeaderTimeoutTicks, in which two heartbeats are due, replaces it once the leader seems to have stopped.
+	stoppedLeaderTimeoutTicks = 2*heartbeatTicks + 1
 	// campaignSpacingTicks separates the first campaigns of the voters, which avoids split votes.
 	campaignSpacingTicks = 4
 	// voteTimeoutTicks is the minimum wait for the result of a pre-vote or a vote.
@@ -31,6 +33,8 @@ type election struct {
 	campaignTicks int
 	// voteCount is the number of votes that this replica has cast since it last had a leader.
 	voteCount int
+	// voteRequests are those of the last campaign, once its term is durable.
+	voteRequests []heldMessage
 }
 
 func (e *election) isLeader() bool {
@@ -74,6 +78,9 @@ func (e *election) tickElection() {
 	}
 	e.silentTicks++
 	e.campaignTicks--
+	if skippedTicks := leaderTimeoutTicks - e.silentTicks; skippedTicks > 0 && e.hasLeaderStopped() {
+		e.silentTicks, e.campaignTicks = leaderTimeoutTicks, e.campaignTicks-skippedTicks
+	}
 	if e.silentTicks >= leaderTimeoutTicks && e.leaderID != raft.None {
 		assertNoError(n.raft.ForgetLeader())
 	}
@@ -85,6 +92,30 @@ func (e *election) tickElection() {
 	if e.campaignTicks <= 0 && len(n.writer.active) == 0 && n.storage.membership.FindByRaftID(n.state.RaftID).IsVoter() {
 		e.campaignTicks = e.drawVoteTimeout()
 		assertNoError(n.raft.Campaign())
+	}
+}
+
+// hasLeaderStopped reports whether the leader is silent, and has refused a connection or restarted since.
+func (e *election) hasLeaderStopped() bool {
+	if e.silentTicks < stoppedLeaderTimeoutTicks {
+		return false
+	}
+	leader := e.engine.peers.findPeer(e.leaderID)
+	return leader != nil && leader.contactDeadline == 0
+}
+
+// repeatVoteRequests spares a lost request or response the backoff, which is meant for slow voters.
+func (e *election) repeatVoteRequests() {
+	if n := e.engine; e.role == raft.StateCandidate && len(e.voteRequests) > 0 &&
+		e.voteRequests[0].message.GetTerm() == n.state.Term {
+		n.router.releaseMessages(e.voteRequests)
+	}
+}
+
+// observeRestart ends the backoff, because the peer's earlier process may have been the candidate or an awaited voter.
+func (e *election) observeRestart() {
+	if e.voteCount > 0 && e.leaderID == raft.None {
+		e.campaignTicks = min(e.campaignTicks, leaderTimeoutTicks+e.drawVoteTimeout())
 	}
 }
 

@@ -235,6 +235,7 @@ func (n *Engine) retryOperations() {
 		n.reads.retryReads()
 		n.members.advanceMembership()
 	case n.raft != nil && n.election.leaderID == raft.None:
+		n.election.repeatVoteRequests()
 		n.polls.pollForReplacement()
 		n.eraCheck.pollWitnesses()
 	default:
@@ -305,7 +306,8 @@ func (n *Engine) processReady() {
 		if len(voteRequests) > 0 {
 			// The library releases MsgVote before the term is durable. A candidate that won and then lost the term in a
 			// crash could win it again, and append different entries under the same term and index.
-			n.writer.enqueueWrite(&write{messages: n.router.holdMessages(voteRequests)})
+			held := n.router.holdMessages(voteRequests)
+			n.writer.enqueueWrite(&write{messages: held, onDurable: func() { n.election.voteRequests = held }})
 		}
 	}
 }

@@ -27,6 +27,7 @@ type peer struct {
 	// raftID is the sender of the last Raft message. It lets a replica answer a leader that its membership lacks.
 	raftID uint64
 
+	// contactDeadline is 0 from a failed send or a restart until the next Raft message.
 	upDeadline, contactDeadline time.Duration
 
 	// outbox has the messages of the next round, all of which are for processID.
@@ -148,6 +149,7 @@ func (t *peerTable) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	if !isKnown {
 		p.processID, p.challenge, p.contactDeadline, p.health.report = header.FromProcess, n.drawID(), 0, nil
 		p.outbox = nil
+		n.election.observeRestart()
 		n.monitor.sendPing(p) // It completes the handshake in the other direction.
 	}
 	return true

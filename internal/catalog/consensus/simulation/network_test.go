@@ -30,6 +30,8 @@ func (p packet) isWithin(group ...*replica) bool {
 
 type network struct {
 	lossRate, duplicateRate, delayRate, voteDelayRate float64
+	// reportsRefusals makes the sender of every packet to a stopped process notice it, as on a host that is running.
+	reportsRefusals bool
 	// isBlocked, if set, diverts packets to blocked.
 	isBlocked func(packet) bool
 	blocked   []packet

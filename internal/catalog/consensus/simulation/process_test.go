@@ -102,7 +102,7 @@ func (p *process) Send(address string, envelope core.Envelope) {
 	w.sendPacket(packet{p.replica, receiver, envelope, func() {
 		if target := receiver.process; target != nil {
 			target.execute(func() { target.node.Receive(envelope) })
-		} else if w.drawEvent(0.1) {
+		} else if w.network.reportsRefusals || w.drawEvent(0.1) {
 			p.execute(func() { p.node.ReportUnreachable(address) })
 		}
 	}})
