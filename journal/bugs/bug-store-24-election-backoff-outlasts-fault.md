@@ -1,6 +1,6 @@
 # store-24: After failed elections, a healthy majority waits up to 10 s for the next one
 
-Status: open
+Status: fixed
 
 The lead, a model, saw seed 1305319 of ab063ef fail with "client-0 cannot commit after the last fault". Nothing was lost.
 
@@ -10,10 +10,14 @@ In the seed, nine elections failed under packet loss and delay. When the faults 
 left. The simulation's 30 minutes of settling were 120 ticks. With 30 more minutes, for diagnosis only, a leader was elected when the first timeout
 expired, and the seed passed. The simulation is unchanged, so the seed still fails on ab063ef.
 
-**Test.** `test/bugs/testdata/remaining/store-24_election_backoff_outlasts_fault.sh` fails five elections on real processes. In 13 of 13 runs, the next
+**Test.** A script failed five elections on real processes. In 13 of 13 runs, the next
 took 2.5 to 4.7 s. After one failed election, it took under 0.3 s in 5 of 5.
 
 **Attempt.** In `retryOperations`, a candidate with no active write resent its vote requests. On ab063ef with only that change, the script passed 3 of 3 runs,
 and `internal/catalog/consensus/simulation` passed. So did the seed, which proves little, because the change alters its trace.
 It is not included: it sends a term's vote request to a later process of a voter, which R14's fencing of held messages avoids, and no time
 was left for a campaign or an independent test. It also leaves the voters' backoff if the candidate itself fails.
+
+**Fix.** The candidate repeats its held vote requests every 200 ms, and only to the process for which Raft created them, so the fence applies. The restart of any peer cuts a running
+backoff to under 0.8 s. The script then elected a leader after 0.8 s. `TestLostVoteIsRequestedAgainDuringTheBackoff` and `TestRestartOfAReplicaEndsTheBackoff` replace it.
+The backoff still applies after a split vote, and to the voters of a candidate that stays down.
