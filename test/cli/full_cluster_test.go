@@ -26,7 +26,7 @@ func TestClusterThatIs95PercentFullLosesAMachineWhileATenthIsDeleted(t *testing.
 		cluster.MustRun(t, "put", source, fmt.Sprintf("/data/%d/%d", index%10, index))
 	}
 	cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool { return status.UsedBytes >= usableBytes/100*95 })
-	finishStudio := startSizedStudio(t, cluster, "2", "128KiB")
+	finishStudio := cluster.StartStudio(t, "2", "128KiB")
 
 	require.NoError(t, cluster.KillNode(t.Context(), firstServer))
 	waitForCondition(t, func() bool { return cluster.Run(t, "server", "remove", firstServer, "--no-wait").ExitCode == 0 })

@@ -86,7 +86,7 @@ func TestTopNamesTheUserAndTheHostOfALoad(t *testing.T) {
 	cluster.MustRun(t, "grant", "artist", "write", "/")
 	cluster.MustFail(t, exitRefused, "top", "--config", userConfig)
 	cluster.MustFail(t, exitUsage, "top", "--by", "rack")
-	finishStudio := startSizedStudio(t, cluster, "40", "2MiB", "--config", userConfig)
+	finishStudio := cluster.StartStudio(t, "40", "2MiB", "--config", userConfig)
 	for grouping, expected := range map[string]string{"user": "artist", "host": "127.0.0.1"} {
 		waitForCondition(t, func() bool {
 			loads := runJSON[[]clientLoad](t, cluster, "top", "--by", grouping, "--duration", "500ms")

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -73,35 +72,8 @@ func breakStore(t *testing.T, directory string) {
 	require.NoError(t, os.WriteFile(segments, nil, 0o600))
 }
 
-// startStudio returns a function that ends the load, and requires that no request of it has failed.
 func startStudio(t *testing.T, cluster *clustertest.Cluster) (finish func()) {
-	return startSizedStudio(t, cluster, "40", "2MiB")
-}
-
-func startSizedStudio(t *testing.T, cluster *clustertest.Cluster, rate, fileSize string, flags ...string) func() {
-	rateFile := writeLocalFile(t, []byte(rate))
-	command := cluster.NewCommand(t, "--json", "bench", "studio", "--rate", rate, "--rate-file", rateFile,
-		"--duration", "1h", "--clients", "4", "--files", "8", "--file-size", fileSize)
-	command.Args = append(command.Args, flags...)
-	stderr, err := os.Create(filepath.Join(t.TempDir(), "stderr"))
-	require.NoError(t, err)
-	defer stderr.Close()
-	readMessages := func() string {
-		messages, _ := os.ReadFile(stderr.Name()) // Without them, the wait fails.
-		return string(messages)
-	}
-	var stdout bytes.Buffer
-	command.Stdout, command.Stderr = &stdout, stderr
-	require.NoError(t, command.Start())
-	waitForCondition(t, func() bool { return strings.Contains(readMessages(), "load started") })
-	return func() {
-		require.NoError(t, os.Remove(rateFile))
-		require.NoError(t, command.Wait(), readMessages())
-		var report map[string]any
-		require.NoError(t, json.Unmarshal(stdout.Bytes(), &report))
-		require.EqualValues(t, 0, report["error_count"], stdout.String())
-		require.EqualValues(t, 0, report["mismatch_count"], stdout.String())
-	}
+	return cluster.StartStudio(t, "40", "2MiB")
 }
 
 func TestFailedDiskIsReplacedUnderLoad(t *testing.T) {

@@ -22,7 +22,7 @@ func TestUpgradePastAFailedDiskUnderLoad(t *testing.T) {
 	require.NoError(t, os.WriteFile(configPath, append(configText, "\n[[stores]]\ndirectory = \"second\"\n"...), 0o600))
 	f.restartNodes(previous, server)
 
-	stopLoad := f.startLoad(current, "client")
+	stopLoad, finishStudio := f.startLoad(current, "client"), f.StartStudio(t, "20", "1MiB")
 	segments := filepath.Join(f.directory, server, provision.DataDirectoryName, "segments")
 	require.NoError(t, os.Rename(segments, segments+".broken"))
 	require.NoError(t, os.WriteFile(segments, nil, 0o600))
@@ -43,6 +43,7 @@ func TestUpgradePastAFailedDiskUnderLoad(t *testing.T) {
 	f.waitUntil("the alert has ended", func() bool {
 		return !strings.Contains(f.runCommands(current, "status --wait --json"), "store_failed")
 	})
+	finishStudio()
 	stopLoad()
 	written.requireIntact()
 	f.runCommands(current, "verify --lost", "verify --data")
