@@ -38,20 +38,20 @@ type spaceReport struct {
 const maxUsefulMargin = 0.25
 
 func newSpaceCommand(app *application) *cobra.Command {
-	request := &protocol.GetSpaceSharesRequest{MaxWait: int64(600 * time.Millisecond)}
+	request := &protocol.GetSpaceSharesRequest{MaxWait: int64(500 * time.Millisecond)}
 	command := &cobra.Command{
 		Use:   "df [PATH]",
 		Short: "Show what takes the space, and how many days remain",
 		Long: "Show what takes the space, counting three copies, and when it runs out at the last three days' growth.\n" +
 			"The parts come from a sample of the stored blocks. If that takes longer than --wait, the previous one is\n" +
-			"shown, and the next command gets the new one.\n" +
+			"shown, and the next command gets the new one. The leader also takes one every hour.\n" +
 			"With PATH, only the blocks of its files count; `cowstore du --exclusive` is exact for a small tree.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) (err error) {
 			if request.Path, err = limits.CleanPath(append(arguments, "/")[0]); err != nil {
 				return err
 			}
-			request.MaxWait = min(request.MaxWait, int64(app.timeout/2))
+			deadline := time.Now().Add(min(time.Duration(request.MaxWait), app.timeout/2))
 			if err := checkListable(ctx, cluster, request.Path); err != nil {
 				return err
 			}
@@ -59,6 +59,7 @@ func newSpaceCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			request.MaxWait = int64(time.Until(deadline))
 			shares, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetSpaceShares, request)
 			if err != nil {
 				return err

@@ -1,5 +1,5 @@
-// Package space tells what keeps the stored blocks, from a sample of them. An estimate runs on the leader, and only
-// after a request. It outlasts that request, so that a later one has a result at once however large the families are.
+// Package space tells what keeps the stored blocks, from a sample of them. An estimate runs on the leader, after a
+// request and once an hour. So a request has an earlier result at once, however large the families are.
 package space
 
 import (
@@ -24,6 +24,8 @@ const (
 	maxDuration = 2 * time.Minute
 	// An unfinished estimate is preferred to an earlier one once its margin is at most maxPartialMargin.
 	maxPartialMargin = 0.05
+	// refreshInterval is the longest time without a request after which the whole cluster is estimated.
+	refreshInterval = time.Hour
 	// maxPathCount bounds the paths whose results are kept, and so the concurrent estimates.
 	maxPathCount = 16
 )
@@ -80,8 +82,10 @@ func (s *Service) RunLeader(ctx context.Context) {
 				return nil
 			})
 		}
-		// A wait without a timeout would count as a stall of the leader's task.
-		s.options.Scheduler.Wait(ctx, s.requested, time.Hour)
+		isRequested := s.options.Scheduler.Wait(ctx, s.requested, refreshInterval)
+		if !isRequested && ctx.Err() == nil && s.options.Database.GetLocalLevel() >= feature.Level3 {
+			_, _ = s.beginEstimate("/") // It fails only while maxPathCount others are running.
+		}
 	}
 	_ = estimates.Wait() // Each estimate has its own error.
 }
@@ -134,6 +138,7 @@ func (s *Service) beginEstimate(path string) (*estimate, error) {
 func (s *Service) getShares(
 	ctx context.Context, request *protocol.GetSpaceSharesRequest,
 ) (*protocol.SpaceShares, error) {
+	deadline := s.options.Scheduler.Now() + time.Duration(request.MaxWait)
 	path, err := limits.CleanPath(request.Path)
 	if err != nil {
 		return nil, err
@@ -145,7 +150,7 @@ func (s *Service) getShares(
 	if err != nil {
 		return nil, err
 	}
-	isFinished := s.options.Scheduler.Wait(ctx, current.finished, max(time.Duration(request.MaxWait), 0))
+	isFinished := s.options.Scheduler.Wait(ctx, current.finished, max(deadline-s.options.Scheduler.Now(), 0))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	shares := current.computeShares()
