@@ -82,6 +82,8 @@ func (a *application) measureLoads(
 	status, err := cluster.GetStatus(ctx)
 	if err != nil {
 		return nil, err
+	} else if status.Leader == "" {
+		fmt.Fprintln(a.stderr, "warning: only the catalog replicas are counted: no leader has listed the other nodes")
 	}
 	callContext, cancel := context.WithTimeout(ctx, duration+min(a.timeout, maxServerQueryTimeout))
 	defer cancel()

@@ -78,12 +78,34 @@ func (c *Connection) pollReplicas(ctx context.Context, timeout time.Duration) []
 	return answers
 }
 
-func combineAnswers(answers []replicaAnswer) *protocol.ClusterStatus {
-	combined := &protocol.ClusterStatus{Alerts: []*protocol.Alert{{
+// explainMissingStatus tells an absent leader from one that answers and that a majority follows. A new leader delays
+// the status until it has heard from the block servers, and commits meanwhile.
+func explainMissingStatus(answers []replicaAnswer) *protocol.Alert {
+	followerCounts := map[string]int{}
+	for _, answer := range answers {
+		followerCounts[answer.status.GetLeader()]++
+	}
+	for _, answer := range answers {
+		for _, node := range answer.status.GetNodes() {
+			isLeader := node.Address == answer.address && node.Name == answer.status.Leader
+			if isLeader && 2*followerCounts[node.Name] > len(answers) {
+				return &protocol.Alert{
+					Name:    "status_timeout",
+					Message: fmt.Sprintf("catalog leader %s is new or busy, and has not sent the status in time", node.Name),
+					Remedy:  "run the command again, with a --timeout of at least 3s",
+				}
+			}
+		}
+	}
+	return &protocol.Alert{
 		Name:    "no_leader",
 		Message: "no catalog leader answered, so reads and commits are refused",
 		Remedy:  "bring up a majority of the catalog replicas, and check the network between them",
-	}}}
+	}
+}
+
+func combineAnswers(answers []replicaAnswer) *protocol.ClusterStatus {
+	combined := &protocol.ClusterStatus{Alerts: []*protocol.Alert{explainMissingStatus(answers)}}
 	nameByAddress := map[string]string{}
 	for _, answer := range answers {
 		for _, node := range answer.status.GetNodes() {
