@@ -60,42 +60,55 @@ func computeRepairLimit(diskCount, partitionCount, blockCount int) time.Duration
 		transferTime*time.Duration(blockCount/partitionCount*((partitionCount+diskCount-1)/diskCount)))
 }
 
+// loseServer stops the first server, and returns the size of its partitions.
+func (c *cluster) loseServer() (partitionCount, blockCount int) {
+	c.Servers[0].Stop()
+	defer time.Sleep(30 * time.Second) // The sizes are reported.
+	return c.fillPartitionsOf(c.Servers[0])
+}
+
+// measureRepair removes the lost server, and logs the time of its repair beside the limit.
+func (c *cluster) measureRepair(partitionCount, blockCount int) {
+	t, survivors := c.t, c.Servers[1:]
+	_, err := protocol.SetServerState.Call(t.Context(), c, blocklayer.CatalogAddress,
+		&protocol.SetServerStateRequest{Name: c.Servers[0].Address, State: protocol.ServerState_SERVER_STATE_REMOVED})
+	assert.NoError(t, err)
+	isCopying := func(server *blocklayer.Server) bool { return server.Store.Usage().MissingCount > 0 }
+	for !slices.ContainsFunc(survivors, isCopying) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	startTime, before := time.Now(), c.listBusyTimes()
+	for c.sumCopiedBytes() < int64(blockCount)*repairedBlockSize || slices.ContainsFunc(survivors, isCopying) {
+		if time.Sleep(10 * time.Millisecond); !assert.Less(t, time.Since(startTime), time.Hour) {
+			return
+		}
+	}
+	elapsed, limit := time.Since(startTime), computeRepairLimit(len(survivors), partitionCount, blockCount)
+	busyTimes, storedCount := c.listBusyTimes(), 0
+	var sum time.Duration
+	for index, server := range survivors {
+		busyTimes[index] = (busyTimes[index] - before[index]).Round(time.Millisecond)
+		sum, storedCount = sum+busyTimes[index], storedCount+int(server.Store.Usage().BlockCount)
+	}
+	assert.GreaterOrEqual(t, storedCount, block.ReplicaCount*blockCount)
+	slices.Sort(busyTimes)
+	t.Logf("partitions=%d elapsed=%s limit=%s share=%.1f%% mean_busy=%s max_busy=%s", partitionCount, elapsed,
+		limit.Round(time.Millisecond), 100*float64(limit)/float64(elapsed),
+		(sum / time.Duration(len(busyTimes))).Round(time.Millisecond), busyTimes[len(busyTimes)-3:])
+}
+
 func TestRepairTimeOfALostServer(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) { c.measureRepair(c.loseServer()) })
+}
+
+// The load should outlast the repair, which begins a second after it.
+func TestRepairTimeBesideClients(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		lost := c.Servers[0]
-		lost.Stop()
-		partitionCount, blockCount := c.fillPartitionsOf(lost)
-		time.Sleep(30 * time.Second) // The sizes are reported.
-		_, err := protocol.SetServerState.Call(t.Context(), c, blocklayer.CatalogAddress,
-			&protocol.SetServerStateRequest{Name: lost.Address, State: protocol.ServerState_SERVER_STATE_REMOVED})
-		require.NoError(t, err)
-		countStoredBlocks := func() (count int) {
-			for _, server := range c.Servers[1:] {
-				count += int(server.Store.Usage().BlockCount)
-			}
-			return count
-		}
-		isCopying := func(server *blocklayer.Server) bool { return server.Store.Usage().MissingCount > 0 }
-		for !slices.ContainsFunc(c.Servers[1:], isCopying) {
-			time.Sleep(10 * time.Millisecond)
-		}
-		startTime, before := time.Now(), c.listBusyTimes()
-		for c.sumCopiedBytes() < int64(blockCount)*repairedBlockSize || slices.ContainsFunc(c.Servers[1:], isCopying) {
-			if time.Sleep(10 * time.Millisecond); !assert.Less(t, time.Since(startTime), time.Hour) {
-				return
-			}
-		}
-		require.GreaterOrEqual(t, countStoredBlocks(), block.ReplicaCount*blockCount)
-		elapsed, limit := time.Since(startTime), computeRepairLimit(len(c.Servers)-1, partitionCount, blockCount)
-		busyTimes := c.listBusyTimes()
-		var sum time.Duration
-		for index := range busyTimes {
-			busyTimes[index] -= before[index]
-			sum += busyTimes[index]
-		}
-		t.Logf("partitions=%d elapsed=%s limit=%s share=%.0f%% mean_busy=%s max_busy=%s", partitionCount, elapsed,
-			limit.Round(time.Millisecond), 100*float64(limit)/float64(elapsed),
-			(sum / time.Duration(len(busyTimes))).Round(time.Millisecond), slices.Max(busyTimes).Round(time.Millisecond))
+		partitionCount, blockCount := c.loseServer()
+		requireWithinLimits(t, c.measureStudio(func(startTime time.Time) {
+			time.Sleep(time.Until(startTime) + time.Second)
+			c.measureRepair(partitionCount, blockCount)
+		}))
 	})
 }
 

@@ -55,8 +55,9 @@ func (p *planner) planCreations() {
 	existingCount, storeCount := len(p.Partitions), len(p.destinations)
 	switch {
 	case p.IsGrowing:
-		// Creating the other partitions once the servers have registered spreads them over all without any move.
-		p.createPartitions(countPartitions(storeCount, minWritableReplicasPerStore)-existingCount, &Partition{}, 0)
+		// Creating the other partitions once the servers have registered spreads them over all without any move. With two
+		// for each store, the first three servers would share them, and so be the only sources in each other's repair.
+		p.createPartitions(countPartitions(storeCount, 1)-existingCount, &Partition{}, 0)
 	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
 		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, &Partition{}, 0)
 	case len(p.plan.Replacements) == 0:
