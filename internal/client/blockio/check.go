@@ -1,6 +1,7 @@
 package blockio
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -59,15 +60,12 @@ func (c *Client) ListDamagedPartitions(ctx context.Context) ([]uint32, error) {
 // DeriveRanges has a server narrow and join selection.Ranges into one Range for each of selection.Spans. The server
 // reads no content. It fails with errcode.Corrupt if every replica knows that its copy is lost.
 func (c *Client) DeriveRanges(ctx context.Context, selection block.Selection) ([]block.Range, error) {
-	return c.runDerivation(ctx, &download{client: c, selection: selection})
-}
-
-func (c *Client) runDerivation(ctx context.Context, derivation *download) ([]block.Range, error) {
+	derivation := &download{client: c, selection: selection, derivesRanges: true}
 	response, err := fetchAnswer(ctx, derivation, protocol.DeriveRanges, keepRequest)
 	if err != nil {
 		return nil, err
 	}
-	return protocol.DecodeRanges(response.Ranges)
+	return protocol.DecodeRanges(cmp.Or(response, derivation.proxiedRanges.Load()).GetRanges())
 }
 
 func keepRequest(selected *protocol.GetBlockRequest) *protocol.GetBlockRequest { return selected }

@@ -38,6 +38,9 @@ type download struct {
 	cancel   context.CancelFunc
 	// query, if not nil, is sent instead of a request for the content.
 	query queryFunc
+	// derivesRanges marks the query of DeriveRanges, the only one that a proxy may answer, in proxiedRanges.
+	derivesRanges bool
+	proxiedRanges atomic.Pointer[protocol.DeriveRangesResponse]
 	// isOptional makes the download fail instead of waiting for a server that is down.
 	isOptional bool
 	// confirmsLoss makes an optional download continue while all replicas deny the block, until that is certain.

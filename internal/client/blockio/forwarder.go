@@ -79,6 +79,11 @@ func (f *Forwarder) GetSelection(ctx context.Context, selection block.Selection)
 	return content, nil
 }
 
+// DeriveRanges is Client.DeriveRanges.
+func (f *Forwarder) DeriveRanges(ctx context.Context, selection block.Selection) ([]block.Range, error) {
+	return f.client.DeriveRanges(ctx, selection)
+}
+
 // FindRoute returns nil unless the partition's route is cached.
 func (f *Forwarder) FindRoute(partition block.PartitionID) *protocol.Route {
 	cached, _ := f.client.routes.findRoute(partition)

@@ -12,9 +12,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// suitsProxy reports whether the download is of a node or of small data, by a quiet client.
+// suitsProxy reports whether the download is of a node, of small data or of derived ranges, by a quiet client.
 func (d *download) suitsProxy() bool {
-	return d.query == nil && !d.isBulk && (d.isNode || d.client.isSmall(d.selection.GetLength())) && d.client.isQuiet()
+	isSmall := d.query == nil && !d.isBulk && (d.isNode || d.client.isSmall(d.selection.GetLength()))
+	return (isSmall || d.derivesRanges) && d.client.isQuiet()
 }
 
 // requestFromProxy returns neither content nor an error if the next round is to go directly.
@@ -40,9 +41,9 @@ func (d *download) requestFromProxy(call *retry.Call, tries *proxyTries) (conten
 }
 
 func (d *download) tryProxy(call *retry.Call) (*buffer.Buffer, error) {
-	client, isLaterStep := d.client, d.gate != nil && !d.gate.isClosed()
+	client, isLaterStep := d.client, d.derivesRanges || d.gate != nil && !d.gate.isClosed()
 	request := &protocol.ProxyGetRequest{Block: protocol.NewGetBlockRequest(0, d.selection)}
-	request.Block.IsNode = d.isNode
+	request.Block.IsNode, request.DerivesRanges = d.isNode, d.derivesRanges
 	var response *protocol.ProxyGetResponse
 	var payload *buffer.Buffer
 	err := client.tryProxy(d.ctx, call, d.getDeadline(), isLaterStep,
@@ -55,6 +56,11 @@ func (d *download) tryProxy(call *retry.Call) (*buffer.Buffer, error) {
 	if err = cmp.Or(err, response.GetError().Decode()); err != nil {
 		payload.Release()
 		return nil, err
+	}
+	if d.derivesRanges {
+		payload.Release()
+		d.proxiedRanges.Store(response.Derived)
+		return buffer.Wrap(nil), nil
 	}
 	return d.acceptPayload(cmp.Or(response.Block, &protocol.GetBlockResponse{}), payload)
 }

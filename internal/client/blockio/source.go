@@ -102,7 +102,7 @@ func (d *download) recordDecline(declined *source, delay time.Duration) {
 // listSources returns the members from the preferred one on, then the former members.
 // A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := route.FindPreferredMember(d.selection.GetKey().Transaction)
+	preferred := d.chooseFirstMember(route)
 	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
 	sources := make([]*source, len(replicas))
 	for i, replica := range replicas {

@@ -74,7 +74,7 @@ var (
 	}
 	// forwardedServerMethods are those that the other services of a proxy call with rpc.WithOrigin.
 	forwardedServerMethods = []*rpc.Descriptor{
-		GetBlock.Descriptor, GetRelayedBlock.Descriptor, CheckBlock.Descriptor,
+		GetBlock.Descriptor, GetRelayedBlock.Descriptor, CheckBlock.Descriptor, DeriveRanges.Descriptor,
 		PutBlocks.Descriptor, ReservePut.Descriptor, ReleasePut.Descriptor,
 	}
 )

@@ -24,8 +24,10 @@ const (
 type ProxyGetRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only the family, the capability, the spans and is_node are used.
-	Block         *GetBlockRequest `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
-	Timeout       int64            `protobuf:"varint,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	Block   *GetBlockRequest `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Timeout int64            `protobuf:"varint,2,opt,name=timeout,proto3" json:"timeout,omitempty"`
+	// Asks for the result of DeriveRanges instead of the content.
+	DerivesRanges bool `protobuf:"varint,3,opt,name=derives_ranges,json=derivesRanges,proto3" json:"derives_ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,11 +76,19 @@ func (x *ProxyGetRequest) GetTimeout() int64 {
 	return 0
 }
 
+func (x *ProxyGetRequest) GetDerivesRanges() bool {
+	if x != nil {
+		return x.DerivesRanges
+	}
+	return false
+}
+
 // The response payload is as for GetBlockResponse.
 type ProxyGetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Block         *GetBlockResponse      `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	Derived       *DeriveRangesResponse  `protobuf:"bytes,3,opt,name=derived,proto3" json:"derived,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +133,13 @@ func (x *ProxyGetResponse) GetBlock() *GetBlockResponse {
 func (x *ProxyGetResponse) GetError() *Error {
 	if x != nil {
 		return x.Error
+	}
+	return nil
+}
+
+func (x *ProxyGetResponse) GetDerived() *DeriveRangesResponse {
+	if x != nil {
+		return x.Derived
 	}
 	return nil
 }
@@ -632,13 +649,15 @@ var File_internal_model_protocol_proxy_blocks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_proxy_blocks_proto_rawDesc = "" +
 	"\n" +
-	"*internal/model/protocol/proxy_blocks.proto\x12\bcowstore\x1a$internal/model/protocol/blocks.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/reads.proto\"\\\n" +
+	"*internal/model/protocol/proxy_blocks.proto\x12\bcowstore\x1a$internal/model/protocol/blocks.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/reads.proto\"\x83\x01\n" +
 	"\x0fProxyGetRequest\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.cowstore.GetBlockRequestR\x05block\x12\x18\n" +
-	"\atimeout\x18\x02 \x01(\x03R\atimeout\"k\n" +
+	"\atimeout\x18\x02 \x01(\x03R\atimeout\x12%\n" +
+	"\x0ederives_ranges\x18\x03 \x01(\bR\rderivesRanges\"\xa5\x01\n" +
 	"\x10ProxyGetResponse\x120\n" +
 	"\x05block\x18\x01 \x01(\v2\x1a.cowstore.GetBlockResponseR\x05block\x12%\n" +
-	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\x80\x01\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\x128\n" +
+	"\aderived\x18\x03 \x01(\v2\x1e.cowstore.DeriveRangesResponseR\aderived\"\x80\x01\n" +
 	"\bTreePath\x12\x18\n" +
 	"\apointer\x18\x01 \x01(\fR\apointer\x12\x14\n" +
 	"\x05level\x18\x02 \x01(\rR\x05level\x12\x14\n" +
@@ -694,37 +713,39 @@ func file_internal_model_protocol_proxy_blocks_proto_rawDescGZIP() []byte {
 
 var file_internal_model_protocol_proxy_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_model_protocol_proxy_blocks_proto_goTypes = []any{
-	(*ProxyGetRequest)(nil),  // 0: cowstore.ProxyGetRequest
-	(*ProxyGetResponse)(nil), // 1: cowstore.ProxyGetResponse
-	(*TreePath)(nil),         // 2: cowstore.TreePath
-	(*WalkTreeRequest)(nil),  // 3: cowstore.WalkTreeRequest
-	(*WalkTreeResponse)(nil), // 4: cowstore.WalkTreeResponse
-	(*ProxyPutRequest)(nil),  // 5: cowstore.ProxyPutRequest
-	(*MemberFailure)(nil),    // 6: cowstore.MemberFailure
-	(*ProxyPutResponse)(nil), // 7: cowstore.ProxyPutResponse
-	(*GetBlockRequest)(nil),  // 8: cowstore.GetBlockRequest
-	(*GetBlockResponse)(nil), // 9: cowstore.GetBlockResponse
-	(*Error)(nil),            // 10: cowstore.Error
-	(*Route)(nil),            // 11: cowstore.Route
-	(*BlockHeader)(nil),      // 12: cowstore.BlockHeader
+	(*ProxyGetRequest)(nil),      // 0: cowstore.ProxyGetRequest
+	(*ProxyGetResponse)(nil),     // 1: cowstore.ProxyGetResponse
+	(*TreePath)(nil),             // 2: cowstore.TreePath
+	(*WalkTreeRequest)(nil),      // 3: cowstore.WalkTreeRequest
+	(*WalkTreeResponse)(nil),     // 4: cowstore.WalkTreeResponse
+	(*ProxyPutRequest)(nil),      // 5: cowstore.ProxyPutRequest
+	(*MemberFailure)(nil),        // 6: cowstore.MemberFailure
+	(*ProxyPutResponse)(nil),     // 7: cowstore.ProxyPutResponse
+	(*GetBlockRequest)(nil),      // 8: cowstore.GetBlockRequest
+	(*GetBlockResponse)(nil),     // 9: cowstore.GetBlockResponse
+	(*Error)(nil),                // 10: cowstore.Error
+	(*DeriveRangesResponse)(nil), // 11: cowstore.DeriveRangesResponse
+	(*Route)(nil),                // 12: cowstore.Route
+	(*BlockHeader)(nil),          // 13: cowstore.BlockHeader
 }
 var file_internal_model_protocol_proxy_blocks_proto_depIdxs = []int32{
 	8,  // 0: cowstore.ProxyGetRequest.block:type_name -> cowstore.GetBlockRequest
 	9,  // 1: cowstore.ProxyGetResponse.block:type_name -> cowstore.GetBlockResponse
 	10, // 2: cowstore.ProxyGetResponse.error:type_name -> cowstore.Error
-	2,  // 3: cowstore.WalkTreeRequest.paths:type_name -> cowstore.TreePath
-	11, // 4: cowstore.WalkTreeResponse.routes:type_name -> cowstore.Route
-	10, // 5: cowstore.WalkTreeResponse.error:type_name -> cowstore.Error
-	11, // 6: cowstore.ProxyPutRequest.route:type_name -> cowstore.Route
-	12, // 7: cowstore.ProxyPutRequest.blocks:type_name -> cowstore.BlockHeader
-	10, // 8: cowstore.MemberFailure.error:type_name -> cowstore.Error
-	6,  // 9: cowstore.ProxyPutResponse.failures:type_name -> cowstore.MemberFailure
-	10, // 10: cowstore.ProxyPutResponse.error:type_name -> cowstore.Error
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	11, // 3: cowstore.ProxyGetResponse.derived:type_name -> cowstore.DeriveRangesResponse
+	2,  // 4: cowstore.WalkTreeRequest.paths:type_name -> cowstore.TreePath
+	12, // 5: cowstore.WalkTreeResponse.routes:type_name -> cowstore.Route
+	10, // 6: cowstore.WalkTreeResponse.error:type_name -> cowstore.Error
+	12, // 7: cowstore.ProxyPutRequest.route:type_name -> cowstore.Route
+	13, // 8: cowstore.ProxyPutRequest.blocks:type_name -> cowstore.BlockHeader
+	10, // 9: cowstore.MemberFailure.error:type_name -> cowstore.Error
+	6,  // 10: cowstore.ProxyPutResponse.failures:type_name -> cowstore.MemberFailure
+	10, // 11: cowstore.ProxyPutResponse.error:type_name -> cowstore.Error
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_proxy_blocks_proto_init() }

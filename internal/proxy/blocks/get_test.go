@@ -84,6 +84,20 @@ func TestRandomRangesOfAPatchedFileAreRight(t *testing.T) {
 	})
 }
 
+func TestOverlappingPatchesConnectToNoBlockServer(t *testing.T) {
+	runWithProxy(t, func(t *testing.T, h *harness) {
+		for round, offset := range []int64{100, 1000} {
+			data := bytes.Repeat([]byte{byte(1 + round)}, 100)
+			h.root = h.newClient().patchFile(h.root, data, offset)
+			copy(h.content[offset:], data)
+		}
+		calls := h.takeCalls()
+		require.Equal(t, 1, calls["proxy DeriveRanges"])
+		require.Zero(t, calls["artist DeriveRanges"])
+		h.newClient().requireRange(0, blockSize)
+	})
+}
+
 func TestLargeDataGoesDirectlyWithTheRouteOfTheWalk(t *testing.T) {
 	runWithProxy(t, func(t *testing.T, h *harness) {
 		reader := h.newClient()

@@ -109,6 +109,10 @@ func (s *Service) getBlock(
 	if err != nil {
 		return nil, nil, err
 	}
+	if request.DerivesRanges {
+		response, err := s.deriveRanges(ctx, selection, request.Timeout)
+		return response, nil, err
+	}
 	ctx, finish, err := s.admitRequest(ctx, s.reads, blockCost+selection.GetLength(), request.Timeout)
 	if err != nil {
 		return nil, nil, err
@@ -124,6 +128,20 @@ func (s *Service) getBlock(
 		return &protocol.ProxyGetResponse{Error: protocol.EncodeError(err)}, nil, nil
 	}
 	return &protocol.ProxyGetResponse{Block: protocol.NewGetBlockResponse(selection, content)}, content, nil
+}
+
+func (s *Service) deriveRanges(
+	ctx context.Context, selection block.Selection, timeout int64,
+) (*protocol.ProxyGetResponse, error) {
+	ctx, finish, err := s.admitRequest(ctx, s.reads, blockCost, timeout)
+	if err != nil {
+		return nil, err
+	}
+	defer finish()
+	ranges, err := s.forwarder.DeriveRanges(ctx, selection)
+	return &protocol.ProxyGetResponse{
+		Derived: &protocol.DeriveRangesResponse{Ranges: protocol.EncodeRanges(ranges)}, Error: protocol.EncodeError(err),
+	}, nil
 }
 
 func (s *Service) getNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
