@@ -41,8 +41,8 @@ const (
 	indexChangesID = 200
 	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
 	recordVerificationID = 71
-	// announcementID never has an effect.
-	announcementID = 231
+	// prepareCommitID never has an effect.
+	prepareCommitID = 232
 )
 
 // recordedEntry is a command of a catalog's log, and the hash of the state that the recording release derived from it.
@@ -83,7 +83,7 @@ func TestRecordedLogs(t *testing.T) {
 	}
 	machine := openEmptyMachine(t)
 	for id, isCovered := range hasChangedState {
-		if !isCovered && id != recordVerificationID && id != announcementID {
+		if !isCovered && id != recordVerificationID && id != prepareCommitID {
 			// Register panics for an ID that is in use.
 			require.NotPanics(t, func() {
 				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)
@@ -194,6 +194,13 @@ func (f *fixture) runEveryCommand() {
 		"mv /show/b /show/a --force", "rm -r /copy", "restore -r /copy", "rm /copy/a",
 		"clone -r /show /tree",
 	)
+	_, err = client.Update(f.t.Context(), func(staged *cowstore.Transaction) (err error) {
+		for count := 0; count <= 1000 && err == nil; count++ {
+			err = staged.Mkdir("/staged", cowstore.Force())
+		}
+		return err
+	})
+	require.NoError(f.t, err)
 	for _, path := range []string{"/tree/a", "/tree/empty", "/tree"} {
 		_, err := client.Update(f.t.Context(), func(removal *cowstore.Transaction) error { return removal.Remove(path) })
 		require.NoError(f.t, err)

@@ -64,6 +64,9 @@ type ScanFunc func(reader state.Reader, first, end uint64) iter.Seq[*protocol.Au
 // AllocateSequence returns the sequence of a record that ScanFunc will yield.
 func AllocateSequence(tx *state.Tx) uint64 { return lastSequence.Increment(tx) }
 
+// AllocateSequences is count calls of AllocateSequence. It returns the sequence before them.
+func AllocateSequences(tx *state.Tx, count uint64) uint64 { return lastSequence.Add(tx, count) - count }
+
 // GetLastSequence returns the sequence of the newest record.
 func GetLastSequence(reader state.Reader) uint64 { return lastSequence.Get(reader) }
 

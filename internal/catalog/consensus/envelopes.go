@@ -77,14 +77,12 @@ func (s *sender) queueOpenPacket() {
 
 func (e *environment) runSender(address string, s *sender) {
 	var redialTime time.Duration
-	var previous previousEntry
 	for {
 		select {
 		case <-e.ctx.Done():
 			return
 		case next := <-s.packets:
-			transmitted := previous.insertReferences(next)
-			if e.Now() >= redialTime && transmitted.transmit(e.ctx, e.caller, address) != nil {
+			if e.Now() >= redialTime && next.transmit(e.ctx, e.caller, address) != nil {
 				redialTime = e.Now() + redialInterval
 				e.executeInput(func() { e.reportUnreachable(address) })
 			}

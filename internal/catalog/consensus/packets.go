@@ -96,7 +96,6 @@ func (r *Replica) receiveMessages(header *consensuspb.Header, encodedMessages ..
 		if err := proto.Unmarshal(encoded, messages[index]); err != nil {
 			return errcode.InvalidArgument.Errorf("decode Raft message from %q: %w", header.FromAddress, err)
 		}
-		r.receivedEntry.resolveReferences(messages[index])
 	}
 	r.executeInput(func() {
 		for _, message := range messages {

@@ -39,7 +39,6 @@ type Replica struct {
 	images      *imageServer
 
 	reads, leaderReads readBarrier
-	receivedEntry      previousEntry
 
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Engine

@@ -9,9 +9,15 @@ import (
 
 // auditChange records that caller's action has committed, with file as its result.
 func auditChange(tx *state.Tx, caller *catalogpb.Caller, action, sourcePath string, file *protocol.FileInfo) {
-	audit.AppendRecord(tx, &protocol.AuditRecord{
+	audit.AppendRecord(tx, newAuditRecord(caller, action, sourcePath, file))
+}
+
+func newAuditRecord(
+	caller *catalogpb.Caller, action, sourcePath string, file *protocol.FileInfo,
+) *protocol.AuditRecord {
+	return &protocol.AuditRecord{
 		Time: caller.Time, User: caller.User, Action: action, Path: file.Path, Version: file.Version, Detail: sourcePath,
-	})
+	}
 }
 
 func describeOperation(operation *protocol.Operation) (action, sourcePath string) {

@@ -18,12 +18,12 @@ func (w *entryWriter) auditOperation(operation *protocol.Operation, file *protoc
 	action, sourcePath := describeOperation(operation)
 	change := w.record.findUnauditedChange()
 	if change.GetPath() != file.Path || change.Version != file.Version || len(sourcePath) > freeHistoryBytes {
-		auditChange(w.tx, w.caller, action, sourcePath, file)
+		w.appendAuditRecord(newAuditRecord(w.caller, action, sourcePath, file))
 		return
 	}
 	record := w.record
 	note := &record.notes[len(record.AuditNotes)]
-	note.Sequence, note.ChangeIndex = audit.AllocateSequence(w.tx), uint32(len(record.Changes)-1)
+	note.Sequence, note.ChangeIndex = w.allocateAuditSequence(), uint32(len(record.Changes)-1)
 	if note.Action = action; sourcePath != change.OldPath {
 		note.SourcePath = sourcePath
 	}

@@ -24,7 +24,7 @@ import (
 // of a retained copy must get their view of the current tree.
 func TestChangeLogAndPastRowsMatchCopies(t *testing.T) {
 	checkProperty(t, func(t *rapid.T) {
-		m := &historyMachine{client: newFixture(t).newClient("alice")}
+		m := &historyMachine{client: newStagingFixture(t, 3).newClient("alice")}
 		m.readers = []context.Context{m.client.ctx, m.addReader(t, "bob"), m.addReader(t, "carol")}
 		m.saveCopy()
 		t.Repeat(map[string]func(*rapid.T){

@@ -112,6 +112,16 @@ func (w *entryWriter) storeRecord() {
 	if w.record == nil {
 		return
 	}
+	if w.deferred != nil {
+		w.deferred.addRecord(w.record)
+		w.record = nil
+		return
+	}
+	w.storeRecordAfter(audit.GetLastSequence(w.tx))
+}
+
+// storeRecordAfter stores w.record, which follows the audit record lastAuditSequence.
+func (w *entryWriter) storeRecordAfter(lastAuditSequence uint64) {
 	record, clockTime := &w.record.ChangeRecord, w.caller.GetTime()
 	record.Epoch, record.User, record.Time = GetEpoch(w.tx), w.caller.GetUser(), int64(lastChangeTime.Get(w.tx))
 	if record.Time == 0 && firstChangeRevision.Get(w.tx) == 0 {
@@ -126,7 +136,7 @@ func (w *entryWriter) storeRecord() {
 	} else if record.Time-clockTime > int64(maxClockAdjustment) {
 		record.ClockTime = clockTime
 	}
-	record.LastAuditSequence = audit.GetLastSequence(w.tx)
+	record.LastAuditSequence = lastAuditSequence
 	changeRecords.Put(w.tx, newRecordKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
 	w.storedRecordCount++
 	w.historyBytes += record.MetadataBytes

@@ -53,7 +53,7 @@ func RegisterCommands(machine *state.Machine) {
 	releaseLeaseCommand.Register(machine, applyReleaseLease)
 	commitCommand.Register(machine, applyCommit)
 	commitCommand.RegisterPrefetch(machine, prefetchCommit)
-	commitCommand.AllowSpeculation(machine)
+	stagedCommitCommand.Register(machine, runStagedCommit)
 	commitPatchesCommand.Register(machine, applyCommitPatches)
 	resolveCommand.Register(machine, applyResolveTransaction)
 	beginCloneCommand.Register(machine, applyBeginDirectoryClone)

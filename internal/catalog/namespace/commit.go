@@ -27,6 +27,20 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 func executeCommit(
 	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, foldedPatches []*catalogpb.Patch,
 ) *protocol.CommitResult {
+	editor := newCommitEditor(tx, caller, request, foldedPatches)
+	var files []*protocol.FileInfo
+	err := tx.Try(func() (err error) {
+		if files, err = editor.executeOperations(request, len(foldedPatches) == 0); err != nil {
+			return err
+		}
+		return editor.finishCommand()
+	})
+	return newCommitResult(tx, request, files, err)
+}
+
+func newCommitEditor(
+	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, foldedPatches []*catalogpb.Patch,
+) *editor {
 	editor := newEditor(tx, caller)
 	editor.transactions = append([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions...)
 	for _, patch := range foldedPatches {
@@ -40,22 +54,31 @@ func executeCommit(
 	editor.coauthors = slices.Compact(editor.coauthors)
 	editor.quotas.measuresRemovals = editor.level >= feature.Level3 &&
 		slices.ContainsFunc(request.Operations, hasInodePath)
+	return editor
+}
+
+// executeOperations returns the entry of each operation that has succeeded.
+func (e *editor) executeOperations(request *protocol.CommitRequest, isAudited bool) ([]*protocol.FileInfo, error) {
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
 	for _, operation := range request.Operations {
-		editor.quotas.addOperation(tx, operation)
+		e.quotas.addOperation(e.tx, operation)
 	}
-	err := tx.Try(func() error {
-		for _, operation := range request.Operations {
-			file, err := editor.executeOperation(operation)
-			if err != nil {
-				return err
-			}
-			if files = append(files, file); len(foldedPatches) == 0 {
-				editor.auditOperation(operation, file)
-			}
+	for _, operation := range request.Operations {
+		file, err := e.executeOperation(operation)
+		if err != nil {
+			return files, err
 		}
-		return editor.finishCommand()
-	})
+		if files = append(files, file); isAudited {
+			e.auditOperation(operation, file)
+		}
+	}
+	return files, nil
+}
+
+// newCommitResult takes the results of executeOperations, or the error of finishCommand, after any rollback.
+func newCommitResult(
+	tx *state.Tx, request *protocol.CommitRequest, files []*protocol.FileInfo, err error,
+) *protocol.CommitResult {
 	if errors.Is(err, errcode.QuotaExceeded) {
 		return newRefusal(err)
 	}

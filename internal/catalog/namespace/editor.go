@@ -50,7 +50,7 @@ func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
 
 // finishCommand ends each successful use of an editor.
 func (e *editor) finishCommand() error {
-	e.usage.flushRows(e.tx, 0)
+	e.usage.flushRows(e.tx)
 	// Exceeding the quota itself is the better explanation.
 	turnoverError := e.settleTurnover()
 	e.storeRecord()
@@ -130,14 +130,14 @@ func (e *editor) createParents(target *resolvedPath, templates []*protocol.FileI
 	if len(createdSizes) == 0 {
 		return nil
 	}
-	e.usage.flushRows(e.tx, 0)
 	var added usage
-	for index := range slices.Backward(target.ancestors) {
-		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, added)
+	e.changeUsage(target.ancestors, func(index int) usageChange {
+		change := usageChange{added: added}
 		if index >= existingCount {
 			added.metadataBytes += createdSizes[index-existingCount]
 		}
-	}
+		return change
+	})
 	return nil
 }
 

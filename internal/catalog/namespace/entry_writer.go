@@ -31,6 +31,8 @@ type entryWriter struct {
 	hasOtherThanRemovals bool
 	// hasSnapshots makes ended rows carry what their purge needs to exclude a snapshot without reading other rows.
 	hasSnapshots, hasMovedSnapshots bool
+	// deferred is nil outside the body of a staged commit.
+	deferred *deferredWrites
 }
 
 func newEntryWriter(tx *state.Tx, caller *catalogpb.Caller) entryWriter {

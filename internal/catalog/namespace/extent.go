@@ -3,7 +3,6 @@ package namespace
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -54,11 +53,10 @@ func (e *editor) recordLink(target *resolvedPath, origin pathExtent, removed, ad
 	if err := extent.addNames(target.names...).checkLimits(); err != nil && isLengthened {
 		return fmt.Errorf("cannot link the directory at %q: %w", target, err)
 	}
-	rows := e.usage.loadAncestors(e.tx, target.ancestors)
-	for index := range slices.Backward(rows) {
+	e.changeUsage(target.ancestors, func(index int) usageChange {
 		extent = extent.addNames(target.names[index])
-		rows[index].replacePart(e.level, removed, added, extent)
-	}
+		return usageChange{removed, added, extent}
+	})
 	return nil
 }
 

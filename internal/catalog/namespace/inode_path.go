@@ -123,7 +123,9 @@ func (e *editor) resolveOperation(operation *protocol.Operation) (*resolvedPath,
 	if !hasInodePath(operation) {
 		return e.targets.resolvePath(e.tx, operation.Path)
 	}
-	e.usage.flushRows(e.tx, 0)
+	if !e.quotas.defersMeasurement {
+		e.usage.flushRows(e.tx)
+	}
 	target, err := resolveCallerPath(e.tx, e.permissions, operation.Path)
 	if err != nil {
 		return target, err

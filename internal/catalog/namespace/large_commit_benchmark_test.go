@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"context"
 	"fmt"
 	"runtime"
 	"testing"
@@ -25,10 +26,12 @@ func BenchmarkLargestCommit(b *testing.B) {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			var applierTime time.Duration
-			alice.log.beforePropose = func([]byte) error {
+			local := alice.log.Log
+			alice.log.Log = logFunc(func(ctx context.Context, command []byte) (any, error) {
 				applierTime -= readClock(b, unix.CLOCK_THREAD_CPUTIME_ID)
-				return nil
-			}
+				defer func() { applierTime += readClock(b, unix.CLOCK_THREAD_CPUTIME_ID) }()
+				return local.Propose(ctx, command)
+			})
 			for commitCount := 0; b.Loop(); commitCount++ {
 				operations := make([]*protocol.Operation, len(files))
 				for index, file := range files {
@@ -44,7 +47,6 @@ func BenchmarkLargestCommit(b *testing.B) {
 					}
 				}
 				result, err := alice.Commit(alice.ctx, alice.newCommit(operations...))
-				applierTime += readClock(b, unix.CLOCK_THREAD_CPUTIME_ID)
 				require.NoError(b, err)
 				require.NoError(b, result.Refusal.Decode())
 				files = result.Files

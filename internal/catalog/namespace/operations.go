@@ -12,6 +12,7 @@ import (
 
 // executeOperation returns the entry that operation wrote or removed.
 func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.FileInfo, error) {
+	e.beginOperation(operation)
 	target, err := e.resolveOperation(operation)
 	if err != nil {
 		return nil, err
@@ -26,9 +27,10 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	e.budget.chargeSteps(len(target.names) + len(source.names))
 	e.budget.chargeReads(e.level, target.readCost+source.readCost)
 	if target.file.GetType() == directoryType || source.file.GetType() == directoryType || operation.GetRestore() != nil {
-		// The operation may move a directory, or read its usage.
+		// The operation may move a directory, or read its usage and times.
 		e.targets.previous, e.sources.previous = nil, nil
-		e.usage.flushRows(e.tx, 0)
+		e.flushDirectory(target)
+		e.flushDirectory(source)
 	}
 	previous, previousVersion := target.file, target.file.GetVersion()
 	removed, added := getUsage(e.tx, previous), usage{}
@@ -72,10 +74,7 @@ func (e *editor) resolveSource(operation *protocol.Operation) (*resolvedPath, er
 // updateAncestors records that the entry at path has changed from removed to added.
 func (e *editor) updateAncestors(path *resolvedPath, removed, added usage) {
 	if removed != added {
-		rows := e.usage.loadAncestors(e.tx, path.ancestors)
-		for index := range rows {
-			rows[index].replacePart(e.level, removed, added, pathExtent{})
-		}
+		e.changeUsage(path.ancestors, func(int) usageChange { return usageChange{removed: removed, added: added} })
 	}
 }
 

@@ -15,6 +15,18 @@ type pathResolver struct {
 	writer *entryWriter
 }
 
+// pathStep is what a path depends on in the entry of an ancestor, whose times change often.
+type pathStep struct {
+	entryType protocol.FileType
+	inode     uint64
+	readCost  int
+}
+
+var pathSteps = &state.Projection[protocol.FileInfo, pathStep]{Table: entries, Project: func(encoded []byte) pathStep {
+	entryType, inode := catalogpb.DecodeEntryHeader(encoded)
+	return pathStep{entryType, inode, len(encoded) / bytesPerReadCost}
+}}
+
 // resolvePath validates and follows an absolute path. It accepts an existing path that exceeds the limits, so that
 // a tree that v0.1.0 admitted can be read. validatePaths keeps such a path out of the log.
 func (r *pathResolver) resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
@@ -40,13 +52,12 @@ func (r *pathResolver) resolveNames(reader state.Reader, names []string) *resolv
 	}
 	resolved.ancestors, r.previous = r.findSharedAncestors(names), resolved
 	for index := len(resolved.ancestors) - 1; index < len(names)-1; index++ {
-		encoded, _ := entries.GetEncoded(reader, newEntryKey(resolved.ancestors[index], names[index]))
-		resolved.readCost += len(encoded) / bytesPerReadCost
-		entryType, inode := catalogpb.DecodeEntryHeader(encoded)
-		if entryType != directoryType {
+		step := pathSteps.Get(reader, newEntryKey(resolved.ancestors[index], names[index]))
+		resolved.readCost += step.readCost
+		if step.entryType != directoryType {
 			return resolved
 		}
-		resolved.ancestors = append(resolved.ancestors, inode)
+		resolved.ancestors = append(resolved.ancestors, step.inode)
 	}
 	parent := resolved.getParentInode()
 	if key := newEntryKey(parent, names[len(names)-1]); r.writer != nil && parent >= r.writer.firstNewID {

@@ -30,7 +30,7 @@ func checkProperty(t *testing.T, property func(*rapid.T)) {
 func TestNamespaceMatchesModel(t *testing.T) {
 	checkProperty(t, func(t *rapid.T) {
 		machine := &namespaceMachine{
-			client: newFixture(t).newClient("alice"),
+			client: newStagingFixture(t, 3).newClient("alice"),
 			model:  &model{root: newModelNode(directoryType, 0), epoch: 1},
 		}
 		t.Repeat(map[string]func(*rapid.T){

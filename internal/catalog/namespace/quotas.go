@@ -108,6 +108,8 @@ type affectedQuotas struct {
 	// measuresRemovals is for a commit with inode paths, whose quotas are known only after the earlier operations. Those
 	// that a removal or a rename lowers are then measured before it.
 	measuresRemovals bool
+	// defersMeasurement leaves each initialUsage to the link of a staged commit.
+	defersMeasurement bool
 }
 
 type affectedQuota struct {
@@ -151,7 +153,10 @@ func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
 		a.quotasByPath = map[string]*affectedQuota{}
 	}
 	if a.quotasByPath[quota.Path] == nil {
-		affected := &affectedQuota{quota: quota, initialUsage: measureQuotaUsage(reader, quota)}
+		affected := &affectedQuota{quota: quota}
+		if !a.defersMeasurement {
+			affected.initialUsage = measureQuotaUsage(reader, quota)
+		}
 		a.quotasByPath[quota.Path], a.quotas = affected, append(a.quotas, affected)
 	}
 }

@@ -67,6 +67,8 @@ type Service struct {
 	removalClock  removalClock
 	epochTimer    epochTimer
 	scheduleAdded sched.Signal
+	// stagingInterval, if a test sets it, stages the commit of each transaction that it divides.
+	stagingInterval uint64
 }
 
 // NewService returns the service of one catalog replica.

@@ -85,7 +85,7 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 		return outcomes[0].Result, outcomes[0].Err
 	}
 	s.limitRemovalTime(command)
-	result, err := commitCommand.Propose(ctx, s.options.Database, command)
+	result, err := s.appendCommit(ctx, command)
 	s.counters.countResult(result)
 	return result, err
 }

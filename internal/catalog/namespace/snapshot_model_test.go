@@ -24,7 +24,7 @@ import (
 // or a slow reader need is purged. Once the tasks have settled, nothing else remains.
 func TestSnapshotsMatchCopies(t *testing.T) {
 	checkProperty(t, func(t *rapid.T) {
-		f := newFixture(t, "lease_ttl=500m")
+		f := newStagingFixture(t, 3, "lease_ttl=500m")
 		m := &snapshotMachine{historyMachine: historyMachine{client: f.newClient("alice")}, reader: f.newClient("bob")}
 		f.setGrant("bob", readLevel, "/")
 		m.client.setQuota("/a", 1<<40)

@@ -35,18 +35,26 @@ func (e *editor) touchDirectory(key state.Key) {
 	isTouched := bytes.Equal(key, e.touchedKeys[0]) || e.level >= feature.Level3 && bytes.Equal(key, e.touchedKeys[1])
 	if e.level >= feature.Level2 && !isTouched {
 		e.touchedKeys = [...]state.Key{bytes.Clone(key), e.touchedKeys[0]}
-		directory := entries.Get(e.tx, key)
-		e.touchedOwnerships = [...]*protocol.Ownership{directory.Ownership, e.touchedOwnerships[0]}
-		previousChangedTime, previousModifiedTime := directory.ChangedTime, directory.ModifiedTime
-		e.stampChange(directory)
-		directory.ModifiedTime = directory.ChangedTime
-		if isSameSecond(previousChangedTime, directory.ChangedTime) &&
-			isSameSecond(previousModifiedTime, directory.ModifiedTime) && !e.hasSnapshotSince(directory.StartRevision) {
-			e.overwriteTimes(key, directory)
-		} else {
-			e.putEntry(key, directory)
+		directory := e.deferTouch(key)
+		if directory == nil {
+			directory = entries.Get(e.tx, key)
+			e.advanceTimes(key, directory)
 		}
+		e.touchedOwnerships = [...]*protocol.Ownership{directory.Ownership, e.touchedOwnerships[0]}
 		e.budget.chargeAttributes(directory)
+	}
+}
+
+// advanceTimes changes and stores directory, which is the row at key.
+func (e *editor) advanceTimes(key state.Key, directory *protocol.FileInfo) {
+	previousChangedTime, previousModifiedTime := directory.ChangedTime, directory.ModifiedTime
+	e.stampChange(directory)
+	directory.ModifiedTime = directory.ChangedTime
+	if isSameSecond(previousChangedTime, directory.ChangedTime) &&
+		isSameSecond(previousModifiedTime, directory.ModifiedTime) && !e.hasSnapshotSince(directory.StartRevision) {
+		e.overwriteTimes(key, directory)
+	} else {
+		e.putEntry(key, directory)
 	}
 }
 

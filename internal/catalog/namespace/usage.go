@@ -88,37 +88,16 @@ func updateUsage(tx *state.Tx, directories []uint64, removed, added usage) {
 
 // updateDirectory is updateUsage for one directory, which also has a path of the given extent below it.
 func updateDirectory(tx *state.Tx, directory uint64, removed, added usage, extent pathExtent) {
-	row := loadDirectoryRow(tx, directory)
-	row.replacePart(state.GetLevel(tx), removed, added, extent)
-	row.store(tx)
-}
-
-// directoryRow is a decoded row of directoryUsage.
-type directoryRow struct {
-	inode     uint64
-	total     usage
-	extent    pathExtent
-	isChanged bool
-}
-
-func loadDirectoryRow(reader state.Reader, inode uint64) directoryRow {
-	row := directoryUsage.Get(reader, state.NewKey(inode))
-	return directoryRow{inode: inode, total: decodeUsage(row), extent: decodeExtent(row)}
-}
-
-func (r *directoryRow) replacePart(level feature.Level, removed, added usage, extent pathExtent) {
-	total, extent := r.total.replacePart(removed, added), r.extent.union(extent)
-	if level < feature.Level2 {
+	row := directoryUsage.Get(tx, state.NewKey(directory))
+	previousTotal, previousExtent := decodeUsage(row), decodeExtent(row)
+	total, extent := previousTotal.replacePart(removed, added), previousExtent.union(extent)
+	if state.GetLevel(tx) < feature.Level2 {
 		total, extent = usage{lowBytes: total.lowBytes}, pathExtent{}
 	}
-	r.total, r.extent, r.isChanged = total, extent, r.isChanged || total != r.total || extent != r.extent
-}
-
-func (r *directoryRow) store(tx *state.Tx) {
-	if r.isChanged {
-		directoryUsage.Put(tx, state.NewKey(r.inode), &catalogpb.Usage{
-			LogicalBytes: r.total.lowBytes, LogicalBytesHigh: r.total.highBytes, MetadataBytes: r.total.metadataBytes,
-			MaximumDepth: r.extent.depth, MaximumLength: r.extent.length,
+	if total != previousTotal || extent != previousExtent {
+		directoryUsage.Put(tx, state.NewKey(directory), &catalogpb.Usage{
+			LogicalBytes: total.lowBytes, LogicalBytesHigh: total.highBytes, MetadataBytes: total.metadataBytes,
+			MaximumDepth: extent.depth, MaximumLength: extent.length,
 		})
 	}
 }

@@ -24,21 +24,19 @@ const (
 
 	// maxSmallCommitCost separates the two queues of commits.
 	maxSmallCommitCost = 16
-	// largeCommitCapacity bounds the operations that precede a small commit in the log, unless one commit has more.
-	largeCommitCapacity = 2000
+	// largeCommitCapacity bounds the operations that precede a small commit in the log. A commit that has more is staged.
+	largeCommitCapacity = 1000
 	maxWaitingLargeCost = 1 << 21
 )
 
 // admission has a queue for each kind of request whose rate follows the clients' load. Renewals, resolutions,
 // heartbeats and consensus pass no queue, because losing them creates more work.
 type admission struct {
-	scheduler      sched.Scheduler
 	reads, commits *flow.Queue
 	// merges hold their cost while block servers answer, so they must not share a queue with commits.
 	merges *flow.Queue
 	// largeCommits is FIFO for each user and sheds nothing for its delay, because each may follow a long upload.
 	largeCommits *flow.Queue
-	pauses       pausePolicy
 	// holdsTurn reports whether the transaction of ctx's peer holds a turn.
 	holdsTurn func(ctx context.Context, transaction uint64) bool
 }
@@ -51,8 +49,7 @@ func newAdmission(scheduler sched.Scheduler, holdsTurn func(context.Context, uin
 		})
 	}
 	return &admission{
-		scheduler: scheduler,
-		reads:     newQueue(readCapacity), commits: newQueue(commitCapacity), merges: newQueue(commitCapacity),
+		reads: newQueue(readCapacity), commits: newQueue(commitCapacity), merges: newQueue(commitCapacity),
 		largeCommits: flow.New(scheduler, flow.Options{
 			Name: "the catalog's queue of large commits", Capacity: largeCommitCapacity, MaxWaitingCost: maxWaitingLargeCost,
 		}),
@@ -87,12 +84,13 @@ func (a *admission) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Ha
 			request.Cost = min(estimateSizeCost(body), maxSmallCommitCost)
 			ticket, err = a.merges.Acquire(ctx, request)
 		default:
+			queue := a.commits
 			if a.classifyCommit(ctx, &request, body); request.Cost > maxSmallCommitCost {
-				return a.serveLargeCommit(ctx, request, func(ctx context.Context) (rpc.Message, error) {
-					return next(ctx, body, payload)
-				})
+				// The wait, and the commit's own latency, must not hold a credit that small commits could use.
+				flow.GetTicket(ctx).Suspend()
+				queue = a.largeCommits
 			}
-			ticket, err = a.commits.Acquire(ctx, request)
+			ticket, err = queue.Acquire(ctx, request)
 		}
 		if err != nil {
 			return rpc.Message{}, err

@@ -108,30 +108,6 @@ func TestSmallCommitWaitsForOneLargeCommit(t *testing.T) {
 	})
 }
 
-func TestLargeCommitsPauseOnlyBesideSmallOnes(t *testing.T) {
-	const operationCount = 3000
-	synctest.Test(t, func(t *testing.T) {
-		p, large := newCommitPipeline(), encodeCommit(t, 1, "/large", operationCount)
-		p.measureCommit(t, large)
-		require.Equal(t, operationCount*operationTime, p.measureCommit(t, large))
-		p.startCommit(t, large)
-		p.measureCommit(t, encodeCommit(t, 0, "/small", 1))
-		require.Equal(t, ((maxPauseFactor+1)*operationCount-1)*operationTime, p.measureCommit(t, large))
-	})
-}
-
-func TestPausesLetABurstOfLargeCommitsEndInTime(t *testing.T) {
-	const cost, commitCount, commitDuration = 10_000, 64, 150 * time.Millisecond
-	var policy pausePolicy
-	var total time.Duration
-	for waitingCount := int64(commitCount - 1); waitingCount > 0; waitingCount-- {
-		total += commitDuration + policy.computePause(cost, waitingCount*cost, commitDuration)
-	}
-	require.Equal(t, targetBacklogDuration/commitCount*(commitCount-1), total)
-	require.Equal(t, maxPauseFactor*commitDuration, policy.computePause(cost, 0, commitDuration))
-	require.Equal(t, commitDuration/8, policy.computePause(cost, 1000*cost, commitDuration))
-}
-
 func TestTurnHolderPrecedesWaitingCommits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newCommitPipeline()

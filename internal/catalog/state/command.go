@@ -30,6 +30,16 @@ func NewCommand[Request, Response any](id uint8, name string) Command[Request, R
 // Register sets the function that applies the command. It must be deterministic. If it returns an error, its writes
 // are rolled back and the proposer receives the error.
 func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *Request) (*Response, error)) {
+	c.registerGuarded(machine, func(tx *Tx, request *Request) (any, *Response, error) {
+		response, err := apply(tx, request)
+		return request, response, err
+	})
+}
+
+// registerGuarded is Register for a function that also returns the request that the machine's guard gets.
+func (c Command[Request, Response]) registerGuarded(
+	machine *Machine, apply func(*Tx, *Request) (guardedRequest any, _ *Response, _ error),
+) {
 	if _, ok := machine.handlers[c.id]; ok {
 		panic(fmt.Sprintf("register command %s: id=%d is in use", c.name, c.id))
 	}
@@ -43,8 +53,8 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 					response = new(Response)
 					return err
 				}
-				request := decodeCommand[Request](encoded)
-				if response, err = apply(tx, request); err == nil && machine.guard != nil {
+				var request any
+				if request, response, err = apply(tx, decodeCommand[Request](encoded)); err == nil && machine.guard != nil {
 					err = machine.guard(tx, request, response)
 				}
 				return err
@@ -99,12 +109,17 @@ func (c Command[Request, Response]) Propose(
 		// Replication takes less time than this, and so the applier would do most of it.
 		prefetch(entry[1:])
 	}
-	return repeatDeclined(ctx, database, func() (*Response, error) {
-		applied, err := database.log.Propose(ctx, entry)
-		if err != nil {
-			return nil, err
-		}
-		outcome := applied.(result)
-		return outcome.response.(*Response), outcome.err
-	})
+	return repeatDeclined(ctx, database, func() (*Response, error) { return c.proposeEntry(ctx, database, entry) })
+}
+
+// proposeEntry may return a *DeclinedError.
+func (c Command[Request, Response]) proposeEntry(
+	ctx context.Context, database *Database, entry []byte,
+) (*Response, error) {
+	applied, err := database.log.Propose(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	outcome := applied.(result)
+	return outcome.response.(*Response), outcome.err
 }

@@ -25,6 +25,7 @@ type Database struct {
 	hasSupportedLevel atomic.Bool
 	proposalLock      sharedLock
 	batcher           commandBatcher
+	stagingQueue      stagingQueue
 	// searchedInstallation is 1 plus the installationCount at the last search that found no costly row.
 	searchedInstallation atomic.Uint64
 	// handleDecline is nil until SetDeclineHandler is called.
@@ -65,7 +66,9 @@ func (l *localLog) Propose(_ context.Context, command []byte) (any, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	index, _ := l.machine.GetApplied()
-	return l.machine.Apply(index+1, [][]byte{command}, nil)[0], nil
+	commands := make([][]byte, max(l.machine.GetReservedIndex(command), index+1)-index)
+	commands[len(commands)-1] = command
+	return l.machine.Apply(index+1, commands, nil)[len(commands)-1], nil
 }
 
 func (l *localLog) ReadBarrier(context.Context) error { return nil }

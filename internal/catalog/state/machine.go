@@ -54,14 +54,13 @@ type Machine struct {
 	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
 	flushErrors chan error
 	// tx is reused by every Apply.
-	tx Tx
-	// isSpeculable is indexed by command ID.
-	isSpeculable [256]bool
-	stagedFiles  []string
-	checkpoint   atomic.Pointer[Checkpoint]
-	damage       sched.Signal
-	isSuspended  atomic.Bool
-	storedSize   atomic.Int64
+	tx          Tx
+	staging     staging
+	stagedFiles []string
+	checkpoint  atomic.Pointer[Checkpoint]
+	damage      sched.Signal
+	isSuspended atomic.Bool
+	storedSize  atomic.Int64
 	// isAppliedElsewhere is nil until SetPanicCheck is called.
 	isAppliedElsewhere func(index uint64) bool
 	// guard is nil until SetGuard is called.
@@ -120,14 +119,13 @@ func Open(options Options) (*Machine, error) {
 		prefetcher:  startPrefetcher(),
 	}
 	bufferSize := min(max(min(options.CacheSize, baseCacheSize)/8, options.CacheSize/16), maxBufferSize)
-	machine.storage = newStorage(db, int(bufferSize), int(options.CacheSize/2), machine.discardSpeculation)
+	machine.storage = newStorage(db, int(bufferSize), int(options.CacheSize/2))
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
 	machine.discardEvents()
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
 	machine.registerBatchCommand()
-	machine.registerAnnouncement()
 	machine.adjustPrefetch()
 	return machine, nil
 }
@@ -168,6 +166,7 @@ func newVersionError(subject string, version byte) error {
 // Close releases the machine without syncing it. No read or snapshot may be open.
 func (m *Machine) Close() error {
 	m.prefetcher.stopWorkers()
+	m.staging.workers.Wait()
 	m.checkpoint.Swap(nil).Close()
 	return m.storage.close()
 }
@@ -186,11 +185,8 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 func (m *Machine) executeCommands(firstIndex uint64, commands [][]byte) []any {
 	results := make([]any, len(commands))
 	for offset, command := range commands {
-		index := firstIndex + uint64(offset)
-		if executed, isAdopted := m.adoptSpeculation(index, command); isAdopted {
-			results[offset] = executed
-		} else if len(command) > 0 {
-			results[offset] = m.executeCommand(index, command)
+		if len(command) > 0 {
+			results[offset] = m.executeCommand(firstIndex+uint64(offset), command)
 		}
 	}
 	return results
@@ -213,7 +209,6 @@ func (m *Machine) ApplyAndRewrite(commands [][]byte, index uint64, metadata []by
 	appliedIndex, _ := m.GetApplied()
 	m.applyBatch(index, metadata, func() {
 		m.executeCommands(appliedIndex+1, commands)
-		m.discardSpeculation()
 		m.tx.beginCommand(index)
 		change(&m.tx)
 	})
@@ -224,6 +219,7 @@ func (m *Machine) applyBatch(lastIndex uint64, metadata []byte, execute func()) 
 		// An earlier release must refuse the directory from now on. If this fails, it stops at the unknown log entry.
 		_ = m.Sync()
 	}
+	m.startPreparation()
 	m.storage.limitBuffers()
 }
 
@@ -234,7 +230,6 @@ func (m *Machine) writeBatch(lastIndex uint64, metadata []byte, execute func()) 
 	tx := m.beginBatch()
 	defer tx.release()
 	execute()
-	m.discardSpeculation() // The batch may have been empty.
 	previous, exists := tx.get([]byte(headerKey))
 	if metadata == nil {
 		_, metadata = tx.getApplied()

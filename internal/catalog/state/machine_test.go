@@ -76,7 +76,7 @@ func openMachine(t *testing.T, fileSystem vfs.FS) *Machine {
 	require.NoError(t, err)
 	// A write buffer fills in a few commands, and a segment of the row cache holds one row.
 	machine.storage.latest.release()
-	machine.storage = newStorage(machine.db, 1000, 0, machine.discardSpeculation)
+	machine.storage = newStorage(machine.db, 1000, 0)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	mutateCommand.Register(machine, func(tx *Tx, seed *number) (*map[uint64]uint64, error) {
 		before := readNumbers(tx)

@@ -29,6 +29,8 @@ type view struct {
 	isPrefetch bool
 	// meter is nil outside RunMetered.
 	meter RowMeter
+	// reads is nil outside a preparation, which must record each of its reads there.
+	reads *readSet
 }
 
 func (v *view) getView() *view { return v }
@@ -62,12 +64,25 @@ func (v *view) visitBuffers(yield func(*writeBuffer, position) bool) {
 
 // get returns a value that the caller must not modify.
 func (v *view) get(key []byte) (value []byte, exists bool) {
+	if v.reads != nil {
+		return v.reads.readRow(key, true)
+	}
 	hash := hashKey(key)
 	found, isWritten := v.findWrite(hash, key)
 	if !isWritten {
 		found = v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key, v.isPrefetch)
 	}
 	return found.value, found.exists
+}
+
+// has is get for a caller that does not depend on the value.
+func (v *view) has(key []byte) (exists bool) {
+	if v.reads != nil {
+		_, exists = v.reads.readRow(key, false)
+	} else {
+		_, exists = v.get(key)
+	}
+	return exists
 }
 
 func (v *view) findWrite(hash uint64, key []byte) (found row, isFound bool) {

@@ -29,10 +29,6 @@ func (r *recentEvents) resetEvents(completeAfter uint64) {
 
 // RecordEvent replaces the Event of key in this replica's memory, but keeps a higher Value. Try does not roll it back.
 func (t *Tx) RecordEvent(key, value uint64) {
-	if s := t.speculation; s != nil {
-		s.deferredEffects = append(s.deferredEffects, func() { t.RecordEvent(key, value) })
-		return
-	}
 	r := &t.recentEvents
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

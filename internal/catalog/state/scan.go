@@ -9,7 +9,11 @@ import (
 
 // scan yields the rows in [lower, upper), as slices that are valid until the next iteration. lower may be empty.
 func (v *view) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return v.mergeWrites(scanValues(v.base.snapshot, lower, upper), lower, upper)
+	rows := v.mergeWrites(scanValues(v.base.snapshot, lower, upper), lower, upper)
+	if v.reads != nil {
+		return v.reads.recordScan(rows, lower, upper)
+	}
+	return rows
 }
 
 // mergeWrites applies the view's writes in [lower, upper) to storedRows, which are those of its base in that range.

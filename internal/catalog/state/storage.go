@@ -21,8 +21,6 @@ type storage struct {
 	// getNextBuffer returns the successor of the active buffer, which has room for expectedKeyCount.
 	getNextBuffer    func() *writeBuffer
 	expectedKeyCount int
-	// discardSpeculation rolls back the writes that no batch has published. It requires writerMutex.
-	discardSpeculation func()
 
 	mutex  sync.Mutex // guards latest
 	latest view
@@ -41,11 +39,8 @@ func (b *baseSnapshot) release() {
 	}
 }
 
-func newStorage(db *pebble.DB, bufferSize, cacheSize int, discardSpeculation func()) *storage {
-	s := &storage{
-		db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{}),
-		discardSpeculation: discardSpeculation,
-	}
+func newStorage(db *pebble.DB, bufferSize, cacheSize int) *storage {
+	s := &storage{db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{})}
 	close(s.written)
 	s.getNextBuffer = func() *writeBuffer { return newWriteBuffer(1, 0) }
 	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(cacheSize))}
@@ -79,7 +74,6 @@ func (s *storage) publishWrites() {
 func (s *storage) freezeBuffer(minimumSize int) (earlierWritten, allWritten <-chan struct{}) {
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
-	s.discardSpeculation()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	buffer, cache, earlierWritten := s.latest.active, s.latest.base.cache, s.written

@@ -68,8 +68,7 @@ func (t Table[Row]) loadRow(reader Reader, key Key, message *Row) *Row {
 
 // Has reports whether the row exists.
 func (t Table[Row]) Has(reader Reader, key Key) bool {
-	_, ok := reader.getView().get(t.encodeKey(key))
-	return ok
+	return reader.getView().has(t.encodeKey(key))
 }
 
 // Put inserts or replaces a row.

@@ -18,8 +18,6 @@ type Tx struct {
 	undoLog []undoRecord
 	// references has the ReferenceIndex counts that are in use, by table prefix.
 	references map[byte]referenceCounts
-	// speculation is nil unless the command has no log entry yet. storage.writerMutex guards it.
-	speculation *speculation
 	// encoded is reused for the value of each write.
 	encoded       []byte
 	hasCostlyRows atomic.Bool

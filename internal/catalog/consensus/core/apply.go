@@ -56,18 +56,6 @@ func (a *applier) submitApply(message *raftpb.Message) {
 	})
 }
 
-// submitSpeculation does not count as a task, because it leaves the state as it is. Reads continue meanwhile.
-func (a *applier) submitSpeculation(announcement *raftpb.Entry) {
-	n := a.engine
-	n.env.Submit(ApplyQueue, Task{
-		Run: func() error {
-			n.config.Machine.Speculate(announcement.GetIndex(), announcement.Data)
-			return nil
-		},
-		Complete: func(error, time.Duration) { n.proposals.endAnnouncement(announcement.GetIndex()) },
-	})
-}
-
 // splitEntries returns the command of each entry, and the membership after the last, given the one before the first.
 func splitEntries(entries []*raftpb.Entry, membership *consensuspb.Membership) ([][]byte, *consensuspb.Membership) {
 	commands := make([][]byte, len(entries))
@@ -101,12 +89,6 @@ func (a *applier) completeApply(message *raftpb.Message, membership *consensuspb
 	}
 	for _, response := range message.Responses {
 		assertNoError(n.raft.Step(response))
-	}
-	last := entries[len(entries)-1]
-	if last.GetType() == raftpb.EntryNormal && n.config.Machine.IsAnnouncement(last.Data) {
-		a.submitSpeculation(last)
-	} else {
-		n.proposals.endAnnouncement(last.GetIndex()) // A membership change may have followed it.
 	}
 	n.proposals.completeProposals(entries, results)
 	n.reads.completeReads()

@@ -19,12 +19,9 @@ type StateMachine interface {
 	// Prefetch announces a command that has been appended. It must not block, and may run concurrently with
 	// every other method.
 	Prefetch(command []byte)
-	// BuildAnnouncement returns a command without effect that should precede command, because that takes long to apply,
-	// or nil. Like IsAnnouncement, it must not block, and may run concurrently with every other method.
-	BuildAnnouncement(command []byte) []byte
-	IsAnnouncement(command []byte) bool
-	// Speculate prepares the announced command as the entry after index, with no visible effect. It never overlaps Apply.
-	Speculate(index uint64, announcement []byte)
+	// GetReservedIndex returns the index at which command applies fastest, or 0. It must not block, and may run
+	// concurrently with every other method.
+	GetReservedIndex(command []byte) uint64
 	// GetApplied returns the end of the last batch. After a crash, that is a batch at or after the last Sync.
 	GetApplied() (index uint64, metadata []byte)
 	// Sync makes the applied batches durable. It may run concurrently with every other method.

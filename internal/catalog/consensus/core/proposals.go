@@ -17,6 +17,8 @@ const (
 	// proposalExpiryTicks is how long a former leader waits for its appended proposals to be applied. After a leadership
 	// transfer most are, which spares their clients an unknown outcome.
 	proposalExpiryTicks = 5
+	// maxPaddingEntryCount bounds the empty entries before a reserved index.
+	maxPaddingEntryCount = 1 << 16
 )
 
 // Proposal is a command and the recipient of its outcome.
@@ -40,10 +42,6 @@ type proposalQueue struct {
 	// membershipIndex is the index of the last membership change that this leader proposed.
 	membershipIndex uint64
 	expiryTick      uint64
-	// isAnnounced is true if the first waiting proposal has been announced.
-	isAnnounced bool
-	// announcementIndex is that of the announcement whose speculation holds back all waiting proposals, or 0.
-	announcementIndex uint64
 }
 
 func (q *proposalQueue) complete(proposal Proposal, result any, err error) {
@@ -77,42 +75,28 @@ func (q *proposalQueue) flushProposals(mayStart bool) {
 		for _, proposal := range q.waiting {
 			q.complete(proposal, nil, err)
 		}
-		q.waiting, q.isAnnounced = nil, false
+		q.waiting = nil
 		return
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
-	if mayStart && !n.writer.hasChanges() && q.canAppend() && q.announcementIndex == 0 {
+	if mayStart && !n.writer.hasChanges() && q.canAppend() {
 		q.appendWaitingProposals()
 	}
 }
 
-// appendWaitingProposals stops at a command that needs an announcement, and appends that in its place.
+// appendWaitingProposals puts empty entries before a command whose reserved index is still ahead.
 func (q *proposalQueue) appendWaitingProposals() {
-	n, count := q.engine, 0
-	if q.isAnnounced {
-		count = 1
-	}
-	var announcement []byte
-	for ; count < len(q.waiting); count++ {
-		if announcement = n.config.Machine.BuildAnnouncement(q.waiting[count].Command); announcement != nil {
-			break
+	n, batchStart := q.engine, 0
+	for offset, proposal := range q.waiting {
+		nextIndex := n.lastIndex + uint64(offset-batchStart) + 1
+		reservedIndex := n.config.Machine.GetReservedIndex(proposal.Command)
+		if reservedIndex > nextIndex && reservedIndex-nextIndex <= maxPaddingEntryCount {
+			q.appendProposals(nil, slices.Concat(q.waiting[batchStart:offset], make([]Proposal, reservedIndex-nextIndex)))
+			batchStart = offset
 		}
 	}
-	batch := q.waiting[:count:count]
-	if q.isAnnounced = announcement != nil; q.isAnnounced {
-		q.announcementIndex = n.lastIndex + uint64(count) + 1
-		q.pendingSize += entryOverhead + len(announcement)
-		batch = append(batch, Proposal{Command: announcement, Complete: func(any, error) {}})
-	}
-	q.appendProposals(nil, batch)
-	q.waiting = slices.Delete(q.waiting, 0, count)
-}
-
-// endAnnouncement is called once no speculation is to be expected for the entries up to index.
-func (q *proposalQueue) endAnnouncement(index uint64) {
-	if index >= q.announcementIndex {
-		q.announcementIndex = 0
-	}
+	q.appendProposals(nil, q.waiting[batchStart:])
+	q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 }
 
 // canAppend is false during a leadership transfer, when the library would drop a proposal.
@@ -121,7 +105,8 @@ func (q *proposalQueue) canAppend() bool {
 	return n.GetServingTerm() != 0 && n.raft.BasicStatus().LeadTransferee == raft.None
 }
 
-// appendProposals appends one batch. It requires canAppend. A nil entryType means normal entries.
+// appendProposals appends one batch. It requires canAppend. A nil entryType means normal entries, and a zero
+// Proposal an empty one.
 func (q *proposalQueue) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
 	n := q.engine
 	values, entries := make([]raftpb.Entry, len(proposals)), make([]*raftpb.Entry, len(proposals))
@@ -129,7 +114,9 @@ func (q *proposalQueue) appendProposals(entryType *raftpb.EntryType, proposals [
 		entries[index] = &values[index]
 		entries[index].Type, entries[index].Data = entryType, proposal.Command
 		n.lastIndex++
-		q.appended = append(q.appended, appendedProposal{proposal, position{n.state.Term, n.lastIndex}})
+		if proposal.Complete != nil {
+			q.appended = append(q.appended, appendedProposal{proposal, position{n.state.Term, n.lastIndex}})
+		}
 	}
 	assertNoError(n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(n.state.RaftID), Entries: entries}))
 }
@@ -159,5 +146,5 @@ func (q *proposalQueue) abandonProposals() {
 			"catalog replica %s stopped leading after it appended the command at index=%d",
 			q.engine.config.Name, proposal.position.index))
 	}
-	q.appended, q.membershipIndex, q.announcementIndex = nil, 0, 0
+	q.appended, q.membershipIndex = nil, 0
 }

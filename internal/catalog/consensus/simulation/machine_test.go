@@ -13,6 +13,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
+// reservationDistance is that of a reserved index from the applied one.
+const reservationDistance = 6
+
 var hashTable = crc64.MakeTable(crc64.ISO)
 
 // machineState is the replicated state. Hash covers every command up to Index.
@@ -27,9 +30,6 @@ type machine struct {
 	// states holds the durable state, and then the state after each later batch.
 	states []machineState
 	staged *machineState
-	// These are the arguments of the last Speculate that was in time.
-	speculatedIndex   uint64
-	speculatedCommand []byte
 }
 
 func (m *machine) getState() machineState { return m.states[len(m.states)-1] }
@@ -42,25 +42,14 @@ func (m *machine) crash() *machine {
 
 func (m *machine) Prefetch([]byte) {}
 
-// announcementPrefix replaces the number of a proposal.
-const announcementPrefix = "\xff\xff\xff\xff"
-
-func (m *machine) BuildAnnouncement(command []byte) []byte {
-	if interval := m.replica.world.announcementInterval; interval == 0 || len(command) == 0 ||
-		binary.LittleEndian.Uint32(command)%interval != 0 {
-		return nil
+// GetReservedIndex returns an index that is sometimes ahead of the log's end, and sometimes behind it.
+func (m *machine) GetReservedIndex(command []byte) uint64 {
+	w := m.replica.world
+	if w.reservationInterval == 0 || len(command) == 0 || binary.LittleEndian.Uint32(command)%w.reservationInterval != 0 {
+		return 0
 	}
-	return append([]byte(announcementPrefix), command...)
-}
-
-func (m *machine) IsAnnouncement(command []byte) bool {
-	return bytes.HasPrefix(command, []byte(announcementPrefix))
-}
-
-func (m *machine) Speculate(index uint64, announcement []byte) {
-	if index == m.getState().Index {
-		m.speculatedIndex, m.speculatedCommand = index+1, announcement[len(announcementPrefix):]
-	}
+	w.counts["reserved index"]++
+	return m.getState().Index + reservationDistance
 }
 
 func (m *machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
@@ -71,12 +60,6 @@ func (m *machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 	var results []any
 	for _, command := range commands {
 		state.Index, state.Hash = state.Index+1, crc64.Update(state.Hash+1, hashTable, command)
-		if state.Index == m.speculatedIndex && bytes.Equal(command, m.speculatedCommand) {
-			w.counts["adopted speculation"]++
-		}
-		if m.IsAnnouncement(command) {
-			command = nil
-		}
 		w.checkAppliedEntry(m.replica, state, command)
 		results = append(results, state.Index)
 	}

@@ -29,7 +29,7 @@ var (
 func TestRandomFaults(t *testing.T) {
 	runSeeds(t, runRandomFaults, "EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer",
 		"log copy", "member added", "member removed", "proposal with unknown outcome", "read acknowledged", "reboot",
-		"rejoin", "snapshot", "adopted speculation")
+		"rejoin", "snapshot", "reserved index")
 }
 
 func runSeeds(t *testing.T, runSeed func(*testing.T, uint64) *world, expectedEvents ...string) {
@@ -87,7 +87,7 @@ type faultInjector struct {
 func runRandomFaults(t *testing.T, seed uint64) *world {
 	memberCount, spareCount := []int{3, 5, 3, 5, 3, 1, 4}[seed%7], []int{0, 0, 2}[seed%3]
 	w := newWorld(t, seed, memberCount, spareCount)
-	w.announcementInterval = []uint32{0, 5}[seed%2]
+	w.reservationInterval = []uint32{0, 5}[seed%2]
 	injector := newFaultInjector(w)
 	w.startReplicas()
 	injector.runSteps(faultDuration)

@@ -56,10 +56,10 @@ type world struct {
 	servers  []*server
 	// level is the feature level that every state machine reports.
 	level feature.Level
-	// announcementInterval, if not 0, makes the leader announce one of that many commands.
-	announcementInterval uint32
-	network              network
-	history              history
+	// reservationInterval, if not 0, gives one of that many commands a reserved index.
+	reservationInterval uint32
+	network             network
+	history             history
 	// counts tells how often each fault and each recovery path occurred.
 	counts map[string]uint64
 }
