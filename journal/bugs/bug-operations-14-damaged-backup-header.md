@@ -1,11 +1,12 @@
 # operations-14: A backup with a damaged header is restored, with a wrong time
 
-Status: open
+Status: fixed
 
-Found by the operations tester, a model. No checksum covers the header, whose time is only displayed.
+Found by the operations tester, a model. No checksum covered the header, whose time is only displayed.
 
-A checksum field passed the script, and was undone, because a change of a stored format needs a new feature level. A second file
-would not travel with the backup.
+A checksum field inside the header passed the script, and was undone, because it needed a feature level. It would also have been weak: damage to
+its tag or to the header's length removes the field, and with it the check. A second file would not travel with the backup.
 
-The restore now reports the revision that it has loaded, not the header's, and the cluster ID was compared before. So only the time is
-unchecked. `TestRestoreOmitsCommandsThatAWitnessContradicts` covers the revision.
+Level 3 had four versions of the file, one for each combination of its parts. It now has one, whose header names the parts and is followed by its
+CRC32C. `TestEveryFlippedBitOfAHeaderIsRefused` covers the magic, the version, the length, the header and the checksum. A backup of level 1 or 2 has
+no checksum there, so its time stays unchecked.

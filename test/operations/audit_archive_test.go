@@ -9,8 +9,10 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 type auditRecord struct {
@@ -38,11 +40,17 @@ func (f *fixture) listAuditRecords(count int) (records []auditRecord) {
 	return records
 }
 
+func (f *fixture) readBackupHeader(path string) *protocol.BackupHeader {
+	header, content := &protocol.BackupHeader{}, readText(f.t, path)[len("cowstore backup\n\x03"):]
+	require.NoError(f.t, protodelim.UnmarshalFrom(strings.NewReader(content), header))
+	return header
+}
+
 // waitForAuditExport returns a backup that has archived records.
 func (f *fixture) waitForAuditExport() (path string) {
 	waitUntil(f.t, "the state has dropped audit records", func() bool {
 		path = f.downloadBackup()
-		return strings.HasPrefix(readText(f.t, path), "cowstore backup\n\x04")
+		return f.readBackupHeader(path).HasAuditExport
 	})
 	return path
 }
@@ -53,7 +61,7 @@ func (f *fixture) writeIncrementalBackup() (path string) {
 	f.MustRun(f.t, "catalog", "backup-schedule", "--directory", directory, "--interval", "1s")
 	waitUntil(f.t, "an incremental backup exists", func() bool {
 		for _, path = range listBackups(f.t, directory) {
-			if strings.HasPrefix(readText(f.t, path), "cowstore backup\n\x06") {
+			if header := f.readBackupHeader(path); header.HasAuditExport && header.ParentName != "" {
 				return true
 			}
 		}

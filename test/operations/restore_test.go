@@ -318,7 +318,7 @@ func TestRestoreRefusesBadInputAndKeepsOldDisksOut(t *testing.T) {
 	for expectedMessage, damaged := range map[string][]byte{
 		"is not a catalog backup":             nil,
 		"catalog backup has format version 7": slices.Replace(slices.Clone(content), versionOffset, versionOffset+1, 7),
-		"the backup has cluster_id=":          flipByte(clusterIDOffset),
+		"does not match its checksum":         flipByte(clusterIDOffset),
 		"catalog snapshot is incomplete":      content[:len(content)/2],
 		"catalog snapshot":                    flipByte(len(content) - 20),
 	} {

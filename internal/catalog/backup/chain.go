@@ -55,7 +55,7 @@ func (c *backupChain) prependFile(path, clusterID string) (*protocol.BackupHeade
 		return nil, err
 	}
 	buffered := bufio.NewReader(file)
-	header, version, err := readHeader(buffered)
+	header, err := readHeader(buffered)
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +68,7 @@ func (c *backupChain) prependFile(path, clusterID string) (*protocol.BackupHeade
 	}
 	c.closers = append(c.closers, decompressor.Close)
 	c.contents, c.sizes = slices.Insert(c.contents, 0, io.Reader(decompressor)), slices.Insert(c.sizes, 0, info.Size())
-	if version > exportVersionOffset {
+	if header.HasAuditExport {
 		c.exports = slices.Insert(c.exports, 0, io.Reader(decompressor))
 	}
 	return header, nil
@@ -98,7 +98,7 @@ func readParentName(path string) (string, error) {
 		return "", err
 	}
 	defer file.Close()
-	header, _, err := readHeader(bufio.NewReader(file))
+	header, err := readHeader(bufio.NewReader(file))
 	if errors.Is(err, errcode.Corrupt) {
 		return "", nil
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"crypto/rand"
 	"log/slog"
 	"os"
@@ -131,4 +132,29 @@ func TestBrokenChainIsNamedAndReplacedByAFullBackup(t *testing.T) {
 			require.InEpsilon(t, fullSize, size, 0.1)
 		})
 	}
+}
+
+func TestEveryFlippedBitOfAHeaderIsRefused(t *testing.T) {
+	f := newChainFixture(t, 24)
+	path, _ := f.changeAndBackUp(1)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	zstdMagic, restored := []byte{0x28, 0xb5, 0x2f, 0xfd}, openMemoryMachine(t)
+	headerSize := bytes.LastIndex(content[:100], zstdMagic)
+	require.Greater(t, headerSize, len(fileMagic))
+	for bit := range 8 * headerSize {
+		damaged := bytes.Clone(content)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		_, err := Load(restored, bytes.NewReader(damaged), f.directory, "", "c", nil)
+		require.Error(t, err, "bit %d", bit)
+	}
+}
+
+func TestBackupOfAnotherClusterIsRefused(t *testing.T) {
+	f := newChainFixture(t, 24)
+	path, _ := f.changeAndBackUp(1)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	_, err = Load(openMemoryMachine(t), bytes.NewReader(content), f.directory, "", "other", nil)
+	require.ErrorContains(t, err, `the backup has cluster_id="c"`)
 }

@@ -5,6 +5,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
 	"io"
 	"math"
 	"path/filepath"
@@ -12,23 +15,26 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // A backup file is fileMagic, a version, a length-prefixed BackupHeader, and a state snapshot compressed with zstd.
 const (
-	fileMagic     = "cowstore backup\n"
-	formatVersion = 1
-	// In commandsVersion, length-prefixed LoggedCommands precede the snapshot in the compressed stream.
+	fileMagic       = "cowstore backup\n"
+	snapshotVersion = 1
+	// commandsVersion implies BackupHeader.HasCommands.
 	commandsVersion = 2
-	// In incrementVersion, a state increment replaces the snapshot. It requires feature level 3.
-	incrementVersion = 3
-	// exportVersionOffset is added to the version if an audit export starts the compressed stream.
-	exportVersionOffset = incrementVersion
+	// In checksumVersion, which is that of feature level 3, the header describes the compressed stream, and is followed
+	// by its CRC32C.
+	checksumVersion = 3
 )
 
 // backupContent is the state that reader sees, and either the commands that follow it or the chain that precedes it.
@@ -44,35 +50,39 @@ type backupContent struct {
 	observeStep func(byteCount int) error
 }
 
-func (c backupContent) getVersion() byte {
-	switch {
-	case len(c.commands) > 0:
-		return commandsVersion
-	case c.parentName != "":
-		return incrementVersion
+// encodeHeader returns the bytes that precede the compressed stream.
+func (c backupContent) encodeHeader(header *protocol.BackupHeader) ([]byte, error) {
+	version := byte(snapshotVersion)
+	if state.GetLevel(c.reader) >= feature.Level3 || header.HasAuditExport {
+		version, header.HasCommands = checksumVersion, len(c.commands) > 0
+	} else if len(c.commands) > 0 {
+		version = commandsVersion
 	}
-	return formatVersion
+	message, err := proto.Marshal(header)
+	encoded := protowire.AppendBytes(append([]byte(fileMagic), version), message)
+	if version == checksumVersion {
+		encoded = binary.BigEndian.AppendUint32(encoded, block.ComputeCRC(message))
+	}
+	return encoded, err
 }
 
 // writeBackup returns the ranges of archived audit records that it could not read.
 func (s *Service) writeBackup(
 	ctx context.Context, output io.Writer, content backupContent,
 ) (missing []*protocol.AuditRange, _ error) {
-	version, exportEnd := content.getVersion(), uint64(0)
+	var exportEnd uint64
 	if s.options.Audit != nil {
 		exportEnd = s.options.Audit.FindExportEnd(content.reader, len(content.commands) > 0)
 	}
-	if exportEnd > 0 {
-		version += exportVersionOffset
-	}
-	if _, err := output.Write(append([]byte(fileMagic), version)); err != nil {
-		return nil, err
-	}
-	header := &protocol.BackupHeader{
+	header, err := content.encodeHeader(&protocol.BackupHeader{
 		ClusterId: s.options.ClusterID, Revision: content.reader.Revision() + uint64(len(content.commands)),
 		CreatedTime: s.options.Scheduler.WallTime().UnixNano(), ParentName: content.parentName,
+		HasAuditExport: exportEnd > 0,
+	})
+	if err != nil {
+		return nil, err
 	}
-	if _, err := protodelim.MarshalTo(output, header); err != nil {
+	if _, err := output.Write(header); err != nil {
 		return nil, err
 	}
 	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
@@ -94,12 +104,12 @@ func (s *Service) writeBackup(
 }
 
 func (c backupContent) writeStream(output io.Writer) error {
-	switch c.getVersion() {
-	case commandsVersion:
+	switch {
+	case len(c.commands) > 0:
 		if _, err := protodelim.MarshalTo(output, &protocol.LoggedCommands{Commands: c.commands}); err != nil {
 			return err
 		}
-	case incrementVersion:
+	case c.parentName != "":
 		var chain []io.Reader
 		for _, input := range c.chain {
 			chain = append(chain, observedStream{input.Read, c.observeStep})
@@ -133,7 +143,7 @@ func Load(
 	starts []*protocol.TermStart,
 ) (*protocol.BackupHeader, error) {
 	buffered := bufio.NewReader(input)
-	header, version, err := readHeader(buffered)
+	header, err := readHeader(buffered)
 	if err != nil {
 		return nil, err
 	}
@@ -150,13 +160,13 @@ func Load(
 		return nil, err
 	}
 	defer decompressor.Close()
-	if version > exportVersionOffset {
-		version, ancestors.exports = version-exportVersionOffset, append(ancestors.exports, decompressor)
+	if header.HasAuditExport {
+		ancestors.exports = append(ancestors.exports, decompressor)
 	}
 	if err := audit.ImportExports(archiveDirectory, ancestors.exports); err != nil {
 		return nil, err
 	}
-	err = loadContent(machine, ancestors.contents, bufio.NewReader(decompressor), version, starts)
+	err = loadContent(machine, ancestors.contents, bufio.NewReader(decompressor), header.HasCommands, starts)
 	header.Revision, _ = machine.GetApplied()
 	return header, err
 }
@@ -182,10 +192,10 @@ func dropOverwrittenCommands(commands [][]byte, baseIndex uint64, starts []*prot
 }
 
 func loadContent(
-	machine *state.Machine, ancestors []io.Reader, content *bufio.Reader, version byte, starts []*protocol.TermStart,
+	machine *state.Machine, ancestors []io.Reader, content *bufio.Reader, hasCommands bool, starts []*protocol.TermStart,
 ) error {
 	logged := &protocol.LoggedCommands{}
-	if version == commandsVersion {
+	if hasCommands {
 		if err := (protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}).UnmarshalFrom(content, logged); err != nil {
 			return errcode.Corrupt.Errorf("read the backup's log entries: %w", err)
 		}
@@ -218,26 +228,45 @@ func verifyStreams(streams []io.Reader) error {
 	return nil
 }
 
-func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
+func readHeader(input *bufio.Reader) (*protocol.BackupHeader, error) {
 	prefix, err := io.ReadAll(io.LimitReader(input, int64(len(fileMagic))+1))
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
 	version, hasMagic := bytes.CutPrefix(prefix, []byte(fileMagic))
 	if !hasMagic || len(version) == 0 {
-		return nil, 0, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
+		return nil, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
 	}
-	if version[0] < formatVersion || version[0] > incrementVersion+exportVersionOffset {
-		return nil, 0, errcode.UnsupportedVersion.Errorf(
+	if version[0] < snapshotVersion || version[0] > checksumVersion {
+		return nil, errcode.UnsupportedVersion.Errorf(
 			"catalog backup has format version %d, and this release supports versions up to %d: upgrade cowstore",
-			version[0], incrementVersion+exportVersionOffset)
+			version[0], checksumVersion)
 	}
 	header := &protocol.BackupHeader{}
-	if err := protodelim.UnmarshalFrom(input, header); err != nil {
-		return nil, 0, errcode.Corrupt.Errorf("read the backup's header: %w", err)
+	message, err := readHeaderMessage(input, version[0] == checksumVersion)
+	if err := cmp.Or(err, proto.Unmarshal(message, header)); err != nil {
+		return nil, errcode.Corrupt.Errorf("read the backup's header: %w", err)
 	}
 	if name := header.ParentName; name != "" && name != filepath.Base(name) {
-		return nil, 0, errcode.Corrupt.Errorf("the backup's header has parent_name=%q, which is not a file name", name)
+		return nil, errcode.Corrupt.Errorf("the backup's header has parent_name=%q, which is not a file name", name)
 	}
-	return header, version[0], nil
+	header.HasCommands = header.HasCommands || version[0] == commandsVersion
+	return header, nil
+}
+
+func readHeaderMessage(input *bufio.Reader, hasChecksum bool) ([]byte, error) {
+	const maxSize = 1 << 16
+	size, err := binary.ReadUvarint(input)
+	if err != nil || size > maxSize {
+		return nil, cmp.Or(err, fmt.Errorf("size=%d exceeds %d", size, maxSize))
+	}
+	message := make([]byte, size)
+	if _, err := io.ReadFull(input, message); err != nil || !hasChecksum {
+		return message, err
+	}
+	var checksum uint32
+	if err := binary.Read(input, binary.BigEndian, &checksum); err != nil || checksum != block.ComputeCRC(message) {
+		return nil, cmp.Or(err, errors.New("it does not match its checksum"))
+	}
+	return message, nil
 }

@@ -92,9 +92,12 @@ type BackupHeader struct {
 	// Unix time in nanoseconds, for display only.
 	CreatedTime int64 `protobuf:"fixed64,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	// The file, in the same directory, of which an incremental backup has the differences.
-	ParentName    string `protobuf:"bytes,4,opt,name=parent_name,json=parentName,proto3" json:"parent_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ParentName string `protobuf:"bytes,4,opt,name=parent_name,json=parentName,proto3" json:"parent_name,omitempty"`
+	// In the compressed stream, an audit export comes first, and then LoggedCommands. Both require format version 3.
+	HasAuditExport bool `protobuf:"varint,5,opt,name=has_audit_export,json=hasAuditExport,proto3" json:"has_audit_export,omitempty"`
+	HasCommands    bool `protobuf:"varint,6,opt,name=has_commands,json=hasCommands,proto3" json:"has_commands,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BackupHeader) Reset() {
@@ -153,6 +156,20 @@ func (x *BackupHeader) GetParentName() string {
 		return x.ParentName
 	}
 	return ""
+}
+
+func (x *BackupHeader) GetHasAuditExport() bool {
+	if x != nil {
+		return x.HasAuditExport
+	}
+	return false
+}
+
+func (x *BackupHeader) GetHasCommands() bool {
+	if x != nil {
+		return x.HasCommands
+	}
+	return false
 }
 
 // LoggedCommands are the commands that follow a backup's state in the log of one replica.
@@ -810,14 +827,16 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1d\n" +
 	"\n" +
-	"keep_count\x18\x03 \x01(\rR\tkeepCount\"\x8d\x01\n" +
+	"keep_count\x18\x03 \x01(\rR\tkeepCount\"\xda\x01\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
 	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\x12\x1f\n" +
 	"\vparent_name\x18\x04 \x01(\tR\n" +
-	"parentName\",\n" +
+	"parentName\x12(\n" +
+	"\x10has_audit_export\x18\x05 \x01(\bR\x0ehasAuditExport\x12!\n" +
+	"\fhas_commands\x18\x06 \x01(\bR\vhasCommands\",\n" +
 	"\x0eLoggedCommands\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\"\xb9\x01\n" +
 	"\fBackupRecord\x12\x12\n" +
