@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -16,34 +15,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// Servers are cut off by the rack, so one timeout must make the worker look for the others at once.
-func TestOneTimeoutMakesTheWorkerProbeEveryServer(t *testing.T) {
-	const serverCount = 8
-	gctest.Run(t, gctest.Options{ServerCount: serverCount}, func(t *testing.T, cluster *gctest.Cluster) {
-		file := cluster.CreateFile("/file", 2)
-		createGarbage(cluster)
-		var readCount, probeCount atomic.Int64
-		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
-			switch {
-			case request.Method != protocol.ReadNodes.Descriptor:
-			case len(request.Body) == 0:
-				probeCount.Add(1)
-			case readCount.Add(1) == 1:
-				time.Sleep(2 * time.Second)
-				return errcode.Unreachable.Errorf("injected connection timeout")
-			}
-			return nil
-		})
-		cycle := cluster.RequestCycle()
-		cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
-		require.EqualValues(t, serverCount-1, probeCount.Load())
-
-		cluster.RunCycle()
-		require.EqualValues(t, serverCount-1, probeCount.Load())
-		cluster.RequireBlocks(file)
-	})
-}
-
 func TestShortOutageOfEachWorkerSkipsNoFamily(t *testing.T) {
 	gctest.Run(t, gctest.Options{ServerCount: 3}, func(t *testing.T, cluster *gctest.Cluster) {
 		cluster.CreateFile("/file", 2)
@@ -52,7 +23,7 @@ func TestShortOutageOfEachWorkerSkipsNoFamily(t *testing.T) {
 			if request.Method != protocol.ReadNodes.Descriptor {
 				return nil
 			}
-			// The outage covers one read and the probes after it, which time out after 8 s each.
+			// The outage outlasts the first reads, which time out after 8 s.
 			end, _ := outageEnds.LoadOrStore(request.Source, time.Now().Add(15*time.Second))
 			if time.Now().After(end.(time.Time)) {
 				return nil

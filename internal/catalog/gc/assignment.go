@@ -19,15 +19,23 @@ const (
 	// exclusionCycleCount is how long a worker is passed over after it missed a server that others reach. A replica needs
 	// every shard's result, so the workers at both ends of a broken link would keep each other from ever sweeping.
 	exclusionCycleCount = 8
-	// maxSpeculativeCount bounds the attempts in the cluster that run beside an earlier attempt at the same shard.
-	maxSpeculativeCount = 3
+	// minSpeculativeLimit attempts in the cluster may run beside an earlier attempt at the same shard, or one for each
+	// finishedPerSpeculative shards that have finished.
+	minSpeculativeLimit, finishedPerSpeculative = 3, 8
 )
 
 // assignShards gives the unfinished shards to idle workers, and withdraws every other assignment. A shard whose
-// attempts have all run for speculationDelay gets another. The first to finish counts, so a slow one is never canceled.
+// attempts have all run for speculationDelay, or much longer than most shards took, gets another. The first to finish
+// counts, so a slow one is never canceled.
 func (r *registry) assignShards(unfinished []*protocol.ShardID, now, speculationDelay time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	speculativeLimit := minSpeculativeLimit
+	if count := len(r.shardDurations); len(unfinished) > 0 && count >= len(unfinished) &&
+		r.durationCycle == unfinished[0].Cycle.Number {
+		speculationDelay = min(speculationDelay, max(r.shardDurations[count/2]*3/2, minSpeculationDelay))
+		speculativeLimit = max(speculativeLimit, count/finishedPerSpeculative)
+	}
 	shards := make(map[uint32]*protocol.ShardID, len(unfinished))
 	for _, shard := range unfinished {
 		shards[shard.Index] = shard
@@ -47,7 +55,7 @@ func (r *registry) assignShards(unfinished []*protocol.ShardID, now, speculation
 	for _, shard := range unfinished {
 		if startTime, isAssigned := startTimes[shard.Index]; !isAssigned {
 			unassigned = append(unassigned, shard)
-		} else if now-startTime >= speculationDelay && attemptCount-len(startTimes)+len(overdue) < maxSpeculativeCount {
+		} else if now-startTime >= speculationDelay && attemptCount-len(startTimes)+len(overdue) < speculativeLimit {
 			overdue = append(overdue, shard)
 		}
 	}
@@ -138,8 +146,10 @@ func (r *registry) reviewOutcome(report *protocol.PollGCRequest) *protocol.Shard
 	if worker := r.workers[report.Address]; worker != nil && len(missed) > 0 {
 		worker.reinstatementCycle = report.Shard.GetCycle().GetNumber() + exclusionCycleCount
 	}
-	// With fewer missed servers, each partition has a replica that sweeps, and the others sweep from its index.
-	isHarmful := len(missed) >= min(block.ReplicaCount, len(r.workers)/2+1) || len(missed) > 0 && len(outcome.Skipped) > 0
+	// If each partition has a replica that sweeps, the others sweep from its index. A worker that missed most servers
+	// would leave them too many.
+	isHarmful := len(missed) >= block.ReplicaCount && !outcome.CoversEveryPartition || len(missed) > len(r.workers)/2 ||
+		len(missed) > 0 && len(outcome.Skipped) > 0
 	index := report.Shard.GetIndex()
 	others := slices.DeleteFunc(slices.Clone(r.rejectedWorkers[index]), func(address string) bool {
 		return address == report.Address

@@ -52,3 +52,25 @@ func TestShardsAreSpreadOverHosts(t *testing.T) {
 		require.Equal(t, (len(shards)+hostCount-1)/hostCount, slices.Max(slices.Collect(maps.Values(shardCounts))))
 	}
 }
+
+func TestShardsThatOutlastMostOthersGetASecondAttempt(t *testing.T) {
+	const shardCount, slowCount, median = 100, 8, 20 * time.Second
+	r := newRegistry()
+	var shards []*protocol.ShardID
+	for index := range shardCount {
+		r.recordPoll(&protocol.PollGCRequest{Address: fmt.Sprintf("%03d", index)}, &gcpb.Control{}, 0)
+		shards = append(shards, &protocol.ShardID{Cycle: &protocol.CycleID{Number: 2}, Index: uint32(index)})
+	}
+	r.assignShards(shards, 0, time.Hour)
+	for _, shard := range shards[slowCount:] {
+		r.recordPoll(&protocol.PollGCRequest{
+			Address: fmt.Sprintf("%03d", shard.Index), Shard: shard, Outcome: &protocol.ShardOutcome{},
+		}, &gcpb.Control{}, median)
+	}
+	countAttempts := func(now time.Duration) int {
+		r.assignShards(shards[:slowCount], now, time.Hour)
+		return len(slices.DeleteFunc(r.listByRank(), func(worker *workerState) bool { return worker.shard == nil }))
+	}
+	require.Equal(t, slowCount, countAttempts(median*3/2-1))
+	require.Equal(t, 2*slowCount, countAttempts(median*3/2))
+}

@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -19,7 +20,36 @@ const (
 	maxDeferringCycles = 5
 	// maxDeferredFamilies bounds the rows that one BeginCycle or PlanCycle writes.
 	maxDeferredFamilies = 20_000
+	// No cycle defers once the stores have grown by 1/maxGrowthDivisor of their free space since the last complete one.
+	maxGrowthDivisor = 8
 )
+
+// Space is that of all stores.
+type Space struct {
+	UsedBytes, CapacityBytes int64
+	IsNearlyFull             bool
+}
+
+// spaceGrowth bounds the garbage that deferrals keep by the space for it. Six cycles of it do not fit if the cycles are
+// slow, or the uploads are fast for the cluster's size.
+type spaceGrowth struct {
+	// leastUsedBytes is the minimum at the start of completeCycle and of the later cycles, as far as this leader saw.
+	leastUsedBytes int64
+	completeCycle  uint64
+	// previousUsedBytes is from the previous call, or 0.
+	previousUsedBytes int64
+}
+
+// isSpaceLow is called before each cycle.
+func (g *spaceGrowth) isSpaceLow(space Space, completeCycle uint64) bool {
+	if g.completeCycle != completeCycle {
+		g.leastUsedBytes, g.completeCycle = g.previousUsedBytes, completeCycle
+	}
+	g.leastUsedBytes = min(cmp.Or(g.leastUsedBytes, space.UsedBytes), space.UsedBytes)
+	g.previousUsedBytes = space.UsedBytes
+	return space.IsNearlyFull ||
+		(space.UsedBytes-g.leastUsedBytes)*maxGrowthDivisor > max(space.CapacityBytes-space.UsedBytes, 0)
+}
 
 // mayDeferMarks is false for a cycle that was requested, and if a later cycle would free the space too late.
 func mayDeferMarks(reader state.Reader, control *gcpb.Control, cycle *gcpb.Cycle) bool {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -24,6 +25,8 @@ const (
 	maxShardNodes        = maxShardReferences / 256
 	// Replicas that are behind cause at most maxRecentFullPasses within recentCycleCount cycles.
 	maxRecentFullPasses, recentCycleCount = 2, 4
+	// If minInterruptedPercent of the servers have lost a result, 42% of the partitions have no replica that can sweep.
+	minInterruptedPercent = 75
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
 	// A family can be marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
@@ -63,6 +66,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 func (s *Service) advanceMarking(ctx context.Context) error {
 	database := s.options.Database
 	return errors.Join(
+		database.ReadLocal(func(reader state.Reader) error { return s.abandonInterruptedCycle(ctx, reader) }),
 		database.ReadLocal(func(reader state.Reader) error { return s.proposeBegin(ctx, reader) }),
 		database.ReadLocal(func(reader state.Reader) error { return s.proposePlan(ctx, reader) }),
 		database.ReadLocal(func(reader state.Reader) error {
@@ -80,6 +84,30 @@ func (s *Service) assignShards(reader state.Reader) {
 	s.registry.Load().assignShards(listUnfinishedShards(reader), s.options.Scheduler.Now(), delay)
 }
 
+// abandonInterruptedCycle ends a mark during which most servers have restarted. The spools are not synced, so after a
+// power loss the cycle would free nothing, and the rest of its mark would only delay the next one.
+func (s *Service) abandonInterruptedCycle(ctx context.Context, reader state.Reader) error {
+	cycle := getMarkingCycle(reader, getControl(reader))
+	if cycle == nil {
+		return nil
+	}
+	reports, restartCount := s.registry.Load().listReports(), 0
+	for _, report := range reports {
+		if report.GetInterruptedCycle() == cycle.Id.Number {
+			restartCount++
+		}
+	}
+	if restartCount < block.ReplicaCount || 100*restartCount < minInterruptedPercent*len(reports) {
+		return nil
+	}
+	_, err := abandonCycleCommand.Propose(ctx, s.options.Database, cycle.Id)
+	if err == nil {
+		s.options.Logger.Warn("abandoned a garbage collection cycle", "cycle", cycle.Id.Number,
+			"restarted_server_count", restartCount)
+	}
+	return err
+}
+
 func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 	control := getControl(reader)
 	current := namespace.GetSettings(reader)
@@ -93,10 +121,12 @@ func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 		// Nothing could mark the cycle, and S would be chosen without knowing any replica.
 		return nil
 	}
+	isSpaceLow := state.GetLevel(reader) >= feature.Level3 &&
+		s.registry.Load().growth.isSpaceLow(s.options.MeasureSpace(reader), control.CompleteCycle)
 	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
 		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
 		OldestSweptCycle: findOldestSweptCycle(selectServedReports(reader, control, reports), control.ReleasedCycle),
-		IsSpaceLow:       state.GetLevel(reader) >= feature.Level3 && s.options.IsSpaceLow(reader),
+		IsSpaceLow:       isSpaceLow,
 	})
 	return err
 }

@@ -25,6 +25,9 @@ type registry struct {
 	// isComplete is true once the term has lasted warmUpPollCount poll intervals.
 	isComplete atomic.Bool
 
+	// growth belongs to the leader's loop.
+	growth spaceGrowth
+
 	mutex   sync.Mutex
 	workers map[string]*workerState
 	// demotionCount orders demotions.
@@ -37,6 +40,9 @@ type registry struct {
 	rejectionCycle  uint64
 	// unreachableServers are those that the newest accepted result missed. Missing them is not a worker's fault.
 	unreachableServers []string
+	// shardDurations are those of the attempts that have succeeded in durationCycle, ascending.
+	shardDurations []time.Duration
+	durationCycle  uint64
 	// skipEpoch is the epoch since which this leader has seen skipped families in every status, or 0.
 	skipEpoch uint64
 }
@@ -87,12 +93,23 @@ func (r *registry) recordPoll(report *protocol.PollGCRequest, control *gcpb.Cont
 		// The worker is cut off from a server that the leader hears, and would keep that server from ever sweeping.
 		r.demoteWorker(worker)
 	}
+	if outcome.Failure == "" {
+		r.recordDuration(report.Shard.GetCycle().GetNumber(), now-worker.startTime)
+	}
 	for _, other := range r.listByRank() {
 		if outcome.Failure == "" && other.startTime < worker.startTime && proto.Equal(other.shard, worker.shard) {
 			r.recordFailure(other, "a later attempt on "+report.Address+" finished first")
 		}
 	}
 	worker.shard = nil
+}
+
+func (r *registry) recordDuration(cycle uint64, duration time.Duration) {
+	if cycle != r.durationCycle {
+		r.durationCycle, r.shardDurations = cycle, nil
+	}
+	index, _ := slices.BinarySearch(r.shardDurations, duration)
+	r.shardDurations = slices.Insert(r.shardDurations, index, duration)
 }
 
 func (r *registry) demoteWorker(worker *workerState) {

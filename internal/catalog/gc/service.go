@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -41,8 +43,8 @@ type Options struct {
 	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash.
 	// It is nil without replication.
 	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
-	// IsSpaceLow reports whether the stores are nearly full.
-	IsSpaceLow func(state.Reader) bool
+	// MeasureSpace returns the stores' latest reports.
+	MeasureSpace func(state.Reader) Space
 	// PollInterval is the period of the workers' polls. 0 derives it from the settings.
 	PollInterval time.Duration
 }
@@ -164,6 +166,10 @@ func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCReques
 	}
 	directive := s.buildDirective(reader, control)
 	workers.completeDirective(request.Address, directive)
+	if cycle := getMarkingCycle(reader, control); request.InterruptedCycle == nil && cycle.GetFinishedShardCount() > 0 {
+		directive = proto.CloneOf(directive)
+		directive.InterruptedCycle = cycle.Id.Number
+	}
 	return directive, nil
 }
 

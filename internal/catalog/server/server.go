@@ -231,7 +231,7 @@ func New(options Options) *Server {
 		Logger:           logger,
 		MaxShardVersions: options.MaxShardVersions,
 		ConfirmInput:     options.ConfirmGCInput,
-		IsSpaceLow:       server.isSpaceLow,
+		MeasureSpace:     server.measureSpace,
 		PollInterval:     options.PollInterval,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{

@@ -56,12 +56,15 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	return status
 }
 
-func (s *Server) isSpaceLow(reader state.Reader) bool {
+func (s *Server) measureSpace(reader state.Reader) gc.Space {
 	var status protocol.ClusterStatus
 	s.Placement.ReportStatus(reader, &status)
-	return slices.ContainsFunc(status.Alerts, func(alert *protocol.Alert) bool {
-		return alert.Name == "cluster_full" || alert.Name == "cluster_nearly_full"
-	})
+	return gc.Space{
+		UsedBytes: int64(status.UsedBytes), CapacityBytes: int64(status.CapacityBytes),
+		IsNearlyFull: slices.ContainsFunc(status.Alerts, func(alert *protocol.Alert) bool {
+			return alert.Name == "cluster_full" || alert.Name == "cluster_nearly_full"
+		}),
+	}
 }
 
 func (s *Server) listNodes() (nodes []*protocol.NodeStatus) {

@@ -304,8 +304,10 @@ type ShardOutcome struct {
 	Skipped []*SkippedFamily `protobuf:"bytes,2,rep,name=skipped,proto3" json:"skipped,omitempty"`
 	// Addresses of the servers that the worker could not reach.
 	UnreachableServers []string `protobuf:"bytes,3,rep,name=unreachable_servers,json=unreachableServers,proto3" json:"unreachable_servers,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each partition has a holder that received the result. An earlier release leaves it false.
+	CoversEveryPartition bool `protobuf:"varint,4,opt,name=covers_every_partition,json=coversEveryPartition,proto3" json:"covers_every_partition,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ShardOutcome) Reset() {
@@ -357,6 +359,13 @@ func (x *ShardOutcome) GetUnreachableServers() []string {
 		return x.UnreachableServers
 	}
 	return nil
+}
+
+func (x *ShardOutcome) GetCoversEveryPartition() bool {
+	if x != nil {
+		return x.CoversEveryPartition
+	}
+	return false
 }
 
 // DryRunResult is what a sweep of the cycle would have freed. Every replica of a block counts.
@@ -446,9 +455,11 @@ type PollGCRequest struct {
 	// Why the newest released cycle was not swept.
 	SweepFailure string `protobuf:"bytes,8,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
 	// Nanoseconds for which oldest_swept_cycle has stayed unchanged and below a released cycle that the worker knows of.
-	StallTime     int64 `protobuf:"varint,9,opt,name=stall_time,json=stallTime,proto3" json:"stall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StallTime int64 `protobuf:"varint,9,opt,name=stall_time,json=stallTime,proto3" json:"stall_time,omitempty"`
+	// The interrupted_cycle of the first answer that this process received, and absent until then.
+	InterruptedCycle *uint64 `protobuf:"varint,10,opt,name=interrupted_cycle,json=interruptedCycle,proto3,oneof" json:"interrupted_cycle,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PollGCRequest) Reset() {
@@ -544,6 +555,13 @@ func (x *PollGCRequest) GetStallTime() int64 {
 	return 0
 }
 
+func (x *PollGCRequest) GetInterruptedCycle() uint64 {
+	if x != nil && x.InterruptedCycle != nil {
+		return *x.InterruptedCycle
+	}
+	return 0
+}
+
 type PollGCResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds until the next poll.
@@ -554,9 +572,12 @@ type PollGCResponse struct {
 	Paused        bool     `protobuf:"varint,4,opt,name=paused,proto3" json:"paused,omitempty"`
 	ReleasedCycle uint64   `protobuf:"varint,5,opt,name=released_cycle,json=releasedCycle,proto3" json:"released_cycle,omitempty"`
 	// The newest dry run that has finished marking.
-	DryRunCycle   uint64 `protobuf:"varint,6,opt,name=dry_run_cycle,json=dryRunCycle,proto3" json:"dry_run_cycle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DryRunCycle uint64 `protobuf:"varint,6,opt,name=dry_run_cycle,json=dryRunCycle,proto3" json:"dry_run_cycle,omitempty"`
+	// In the answer to a request without that field: the marking cycle if a shard of it has finished, or 0. The server may
+	// have lost those shards' results in its restart.
+	InterruptedCycle uint64 `protobuf:"varint,7,opt,name=interrupted_cycle,json=interruptedCycle,proto3" json:"interrupted_cycle,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PollGCResponse) Reset() {
@@ -627,6 +648,13 @@ func (x *PollGCResponse) GetReleasedCycle() uint64 {
 func (x *PollGCResponse) GetDryRunCycle() uint64 {
 	if x != nil {
 		return x.DryRunCycle
+	}
+	return 0
+}
+
+func (x *PollGCResponse) GetInterruptedCycle() uint64 {
+	if x != nil {
+		return x.InterruptedCycle
 	}
 	return 0
 }
@@ -1409,18 +1437,19 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\rSkippedFamily\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x1a\n" +
 	"\bversions\x18\x02 \x03(\x04R\bversions\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"\x8c\x01\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"\xc2\x01\n" +
 	"\fShardOutcome\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x121\n" +
 	"\askipped\x18\x02 \x03(\v2\x17.cowstore.SkippedFamilyR\askipped\x12/\n" +
-	"\x13unreachable_servers\x18\x03 \x03(\tR\x12unreachableServers\"\x98\x01\n" +
+	"\x13unreachable_servers\x18\x03 \x03(\tR\x12unreachableServers\x124\n" +
+	"\x16covers_every_partition\x18\x04 \x01(\bR\x14coversEveryPartition\"\x98\x01\n" +
 	"\fDryRunResult\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x12\x1f\n" +
 	"\vblock_count\x18\x02 \x01(\x04R\n" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15omitted_replica_count\x18\x04 \x01(\x04R\x13omittedReplicaCount\"\x86\x03\n" +
+	"\x15omitted_replica_count\x18\x04 \x01(\x04R\x13omittedReplicaCount\"\xce\x03\n" +
 	"\rPollGCRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
@@ -1432,15 +1461,19 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\adry_run\x18\a \x01(\v2\x16.cowstore.DryRunResultR\x06dryRun\x12#\n" +
 	"\rsweep_failure\x18\b \x01(\tR\fsweepFailure\x12\x1d\n" +
 	"\n" +
-	"stall_time\x18\t \x01(\x03R\tstallTimeB\x15\n" +
-	"\x13_oldest_swept_cycle\"\xde\x01\n" +
+	"stall_time\x18\t \x01(\x03R\tstallTime\x120\n" +
+	"\x11interrupted_cycle\x18\n" +
+	" \x01(\x04H\x01R\x10interruptedCycle\x88\x01\x01B\x15\n" +
+	"\x13_oldest_swept_cycleB\x14\n" +
+	"\x12_interrupted_cycle\"\x8b\x02\n" +
 	"\x0ePollGCResponse\x12#\n" +
 	"\rpoll_interval\x18\x01 \x01(\x03R\fpollInterval\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.cowstore.ShardIDR\x05shard\x12\x1b\n" +
 	"\tmark_rate\x18\x03 \x01(\x04R\bmarkRate\x12\x16\n" +
 	"\x06paused\x18\x04 \x01(\bR\x06paused\x12%\n" +
 	"\x0ereleased_cycle\x18\x05 \x01(\x04R\rreleasedCycle\x12\"\n" +
-	"\rdry_run_cycle\x18\x06 \x01(\x04R\vdryRunCycle\"e\n" +
+	"\rdry_run_cycle\x18\x06 \x01(\x04R\vdryRunCycle\x12+\n" +
+	"\x11interrupted_cycle\x18\a \x01(\x04R\x10interruptedCycle\"e\n" +
 	"\x10ScanShardRequest\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.cowstore.ShardIDR\x05shard\x12(\n" +
 	"\x04from\x18\x02 \x01(\v2\x14.cowstore.VersionKeyR\x04from\"\x93\x01\n" +

@@ -7,6 +7,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,6 +52,8 @@ type Cluster struct {
 	*memorycluster.Cluster
 	Catalog *catalogclient.Client
 	Servers []*Server
+	// PeerListingCount counts the searches for a peer that has swept a cycle.
+	PeerListingCount atomic.Int64
 
 	t       *testing.T
 	options Options

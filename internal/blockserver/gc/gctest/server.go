@@ -67,7 +67,11 @@ func (c *Cluster) newServer(options blockserver.Options) *blockserver.Server {
 func (c *Cluster) listSweptRows(
 	_ context.Context, _ block.StoreID, partition block.PartitionID, cycle uint64,
 ) ([]store.Row, error) {
+	c.PeerListingCount.Add(1)
 	for _, peer := range c.ListMembers(partition) {
+		if peer.Store == nil {
+			continue
+		}
 		page, err := peer.Store.ListRows(partition, store.AllRows, block.Key{}, math.MaxInt)
 		if page.Replica.SweepState.Cycle == cycle {
 			return page.Rows, err

@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	fetchBatchSize = 512
+	// fetchBatchSize nodes have about 20 MiB. A larger batch needs fewer calls, because each server holds more of it.
+	fetchBatchSize = 2048
 	// maxVisitedLeafCount bounds the memory of the visited set. Forgetting a leaf only makes the pass read it again.
 	maxVisitedLeafCount = 1 << 19
 )

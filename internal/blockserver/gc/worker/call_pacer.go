@@ -9,7 +9,8 @@ import (
 )
 
 const (
-	initialByteRate = 6 << 20
+	// lowSpaceByteRate replaces initialByteRate while uploads are about to be refused.
+	initialByteRate, lowSpaceByteRate = 6 << 20, 24 << 20
 	// deliveryByteCost is the charge for a delivery, whose cost is its packets and the recipient's spool file.
 	deliveryByteCost = 16 << 10
 	// minPause is the least backlog that is worth a timer.
@@ -17,17 +18,18 @@ const (
 )
 
 // callPacer spaces the calls of one attempt evenly. A burst of them would fill the link of the worker's host, and delay
-// the clients' requests to all of its servers. The rate grows by initialByteRate in each growthInterval of sending, so
+// the clients' requests to all of its servers. The rate grows by its first value in each growthInterval of sending, so
 // a shard's duration grows only with the square root of its size. Only one goroutine may use it.
 type callPacer struct {
 	scheduler      sched.Scheduler
 	growthInterval time.Duration
+	byteRate       float64
 	byteCount      float64
 	nextStart      time.Duration
 }
 
-func newCallPacer(scheduler sched.Scheduler, growthInterval time.Duration) *callPacer {
-	return &callPacer{scheduler: scheduler, growthInterval: growthInterval, nextStart: scheduler.Now()}
+func newCallPacer(scheduler sched.Scheduler, growthInterval time.Duration, byteRate float64) *callPacer {
+	return &callPacer{scheduler: scheduler, growthInterval: growthInterval, byteRate: byteRate, nextStart: scheduler.Now()}
 }
 
 // waitForTurn returns once a call that moves byteCount bytes may start, or ctx has ended.
@@ -44,6 +46,6 @@ func (p *callPacer) waitForTurn(ctx context.Context, byteCount int) {
 
 // computeDuration returns the time in which the growing rate moves byteCount.
 func (p *callPacer) computeDuration() time.Duration {
-	intervalBytes := initialByteRate * p.growthInterval.Seconds()
+	intervalBytes := p.byteRate * p.growthInterval.Seconds()
 	return time.Duration((math.Sqrt(1+2*p.byteCount/intervalBytes) - 1) * float64(p.growthInterval))
 }

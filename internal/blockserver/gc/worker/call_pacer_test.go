@@ -13,7 +13,7 @@ import (
 func TestPacedRateGrowsAndAnIdleTimeAllowsNoBurst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callSize = 32 << 10
-		pacer := newCallPacer(sched.System, time.Second)
+		pacer := newCallPacer(sched.System, time.Second, initialByteRate)
 		measureBytes := func() (byteCount int) {
 			for start := time.Now(); time.Since(start) < time.Second; byteCount += callSize {
 				pacer.waitForTurn(t.Context(), callSize)

@@ -103,6 +103,17 @@ func (d *delivery) addFailedAddresses(addresses []string) []string {
 	return addresses
 }
 
+// coversEveryPartition reports whether each partition has a holder with a complete result.
+func (d *delivery) coversEveryPartition() bool {
+	isCovered := map[block.PartitionID]bool{}
+	for _, server := range d.recipients {
+		for _, partition := range server.partitions {
+			isCovered[partition] = isCovered[partition] || !server.hasFailed
+		}
+	}
+	return !slices.Contains(slices.Collect(maps.Values(isCovered)), false)
+}
+
 // selectKeys returns those of the sorted keys that are in one of the sorted partitions.
 func selectKeys(keys []block.Key, partitions []block.PartitionID) []block.Key {
 	var ranges [][]block.Key

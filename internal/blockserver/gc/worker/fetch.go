@@ -1,39 +1,37 @@
 package worker
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/mark"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/breaker"
 )
 
-const (
-	// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
-	maxNodesPerCall = 64
-	// A round that fails stalledRoundDuration after its last call began has probably waited for a cut-off server.
-	stalledRoundDuration = time.Second
-)
+// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
+const maxNodesPerCall = 64
 
-// fetcher reads the tree nodes of one shard, with one request for the nodes that a server holds.
+// fetcher reads the tree nodes of one shard, with one request for the nodes that a server holds. The nodes of a call
+// that fails or is overdue are requested from their next holders, so no batch waits for a slow server.
 type fetcher struct {
 	worker  *Worker
 	servers *breaker.Breaker
 	pacer   *callPacer
+	calls   *callSet
 }
 
-// nodeRead is one try to read a node from one replica.
-type nodeRead struct {
+// nodeFetch is the state of one node.
+type nodeFetch struct {
 	reference mark.Reference
-	store     uint64
-	result    *mark.Content
+	content   mark.Content
+	// untriedHolders starts with the member that has the node in its page cache.
+	untriedHolders []*protocol.Replica
+	// callCount counts the node's calls that are queued or in flight.
+	callCount int
+	isDone    bool
 }
 
 // FetchNodes reports a node as unreadable only after every holder in the current map has failed to supply it.
@@ -41,7 +39,7 @@ func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) (
 	noReplica := mark.Content{Err: errcode.NotFound.Errorf("its partition has no replica")}
 	contents := slices.Repeat([]mark.Content{noReplica}, len(references))
 	f.tryHolders(ctx, references, contents)
-	if hasUnreadNode(contents) {
+	if slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil }) {
 		if err := f.worker.updateRoutes(ctx, f.servers); err != nil {
 			return nil, err
 		}
@@ -52,100 +50,82 @@ func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) (
 	return contents, ctx.Err()
 }
 
-// tryHolders asks, in each round, the next holder of every node that still has an error.
+// tryHolders fetches the nodes whose content has an error.
 func (f *fetcher) tryHolders(ctx context.Context, references []mark.Reference, contents []mark.Content) {
-	for round := 0; ctx.Err() == nil; round++ {
-		reads := map[string][]nodeRead{}
-		for index, reference := range references {
-			if contents[index].Err == nil {
-				continue
-			}
-			if holder := f.chooseHolder(reference.Pointer.ID, round); holder != nil {
-				reads[holder.Address] = append(reads[holder.Address], nodeRead{reference, holder.Store, &contents[index]})
-			}
-		}
-		if len(reads) == 0 {
-			return
-		}
-		group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
-		for _, address := range slices.Sorted(maps.Keys(reads)) {
-			for batch := range slices.Chunk(reads[address], maxNodesPerCall) {
-				f.pacer.waitForTurn(ctx, sumLengths(batch))
-				group.Go(func() error {
-					f.readBatch(ctx, address, batch)
-					return nil
-				})
-			}
-		}
-		lastCallStart := f.worker.options.Scheduler.Now()
-		_ = group.Wait() // Each read holds its own error.
-		if f.worker.options.Scheduler.Now()-lastCallStart >= stalledRoundDuration && hasUnreadNode(contents) {
-			f.probeServers(ctx)
+	nodes := make([]*nodeFetch, len(references))
+	for index, reference := range references {
+		nodes[index] = &nodeFetch{
+			reference: reference, content: contents[index], untriedHolders: f.orderHolders(reference),
+			isDone: contents[index].Err == nil,
 		}
 	}
-}
-
-func sumLengths(reads []nodeRead) (byteCount int) {
-	for _, read := range reads {
-		byteCount += int(read.reference.Pointer.Length)
-	}
-	return byteCount
-}
-
-func hasUnreadNode(contents []mark.Content) bool {
-	return slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil })
-}
-
-// probeServers lets the breaker find all silent servers within one timeout. Otherwise each would stall a round of its
-// own. The leader names those that are down, which leaves to the probes the servers that only this worker cannot reach.
-func (f *fetcher) probeServers(ctx context.Context) {
-	_ = f.worker.updateRoutes(ctx, f.servers) // Without an answer, the probes find all of them.
-	group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
-	for _, address := range slices.Sorted(maps.Keys(f.worker.routes.groupByServer())) {
-		group.Go(func() error {
-			return f.servers.CallServer(ctx, address, func(ctx context.Context) error {
-				_, err := protocol.ReadNodes.Call(ctx, f.worker.options.Caller, address, &protocol.ReadNodesRequest{})
-				return err
-			})
-		})
-	}
-	_ = group.Wait() // The breaker records each failure.
-}
-
-// chooseHolder starts with the member that has the node in its page cache.
-// It returns nil once every holder has had its round.
-func (f *fetcher) chooseHolder(id block.ID, round int) *protocol.Replica {
-	route := f.worker.routes.routes[id.Partition]
-	holders := listHolders(route)
-	if round >= len(holders) {
-		return nil
-	}
-	return holders[(route.FindPreferredMember(id.Transaction)+round)%len(holders)]
-}
-
-func (f *fetcher) readBatch(ctx context.Context, address string, reads []nodeRead) {
-	request := &protocol.ReadNodesRequest{}
-	for _, read := range reads {
-		request.Nodes = append(request.Nodes, &protocol.GetBlockRequest{
-			Store: read.store, Family: uint64(read.reference.Family), Pointer: read.reference.Pointer.Encode(),
-		})
-	}
-	var nodeErrors map[uint32]*protocol.Error
-	var remaining []byte
-	callError := f.servers.CallServer(ctx, address, func(ctx context.Context) error {
-		response, payload, err := protocol.ReadNodes.CallWithPayload(ctx, f.worker.options.Caller, address, request, nil)
-		if nodeErrors = response.GetErrors(); payload != nil {
-			remaining = payload.Bytes
+	queue, unfinished := f.planCalls(nodes), nodes
+	for ctx.Err() == nil {
+		queue = append(f.planCalls(f.calls.collectRetries()), queue...)
+		for len(unfinished) > 0 && unfinished[0].isDone {
+			unfinished = unfinished[1:]
 		}
-		return err
-	})
-	for index, read := range reads {
-		if err := cmp.Or(callError, nodeErrors[uint32(index)].Decode()); err != nil {
-			read.result.Err = err
+		if len(unfinished) == 0 {
+			break
+		}
+		if len(queue) == 0 || f.calls.isFull() {
+			f.calls.waitForEvent(ctx)
 			continue
 		}
-		content := remaining[:min(int(read.reference.Pointer.Length), len(remaining))]
-		remaining = remaining[len(content):]
-		*read.result = mark.Content{Bytes: content, Err: read.reference.Pointer.Verify(content)}
+		call := queue[0]
+		queue = queue[1:]
+		if call.reads = slices.DeleteFunc(call.reads, nodeRead.isObsolete); len(call.reads) > 0 {
+			f.pacer.waitForTurn(ctx, call.sumLengths())
+			f.calls.startCall(call)
+		}
 	}
+	for index, node := range nodes {
+		contents[index] = node.content
+	}
+}
+
+func (f *fetcher) orderHolders(reference mark.Reference) []*protocol.Replica {
+	id := reference.Pointer.ID
+	route := f.worker.routes.routes[id.Partition]
+	holders := listHolders(route)
+	if len(holders) == 0 {
+		return nil
+	}
+	first := route.FindPreferredMember(id.Transaction) % len(holders)
+	return slices.Concat(holders[first:], holders[:first])
+}
+
+// planCalls groups the next try of each node by server.
+func (f *fetcher) planCalls(nodes []*nodeFetch) (calls []*nodeCall) {
+	reads := map[string][]nodeRead{}
+	for _, node := range nodes {
+		if node.isDone {
+			continue
+		}
+		if holder := f.takeHolder(node); holder != nil {
+			reads[holder.Address] = append(reads[holder.Address], nodeRead{node, holder.Store})
+			node.callCount++
+		}
+		node.isDone = node.callCount == 0
+	}
+	for _, address := range slices.Sorted(maps.Keys(reads)) {
+		for batch := range slices.Chunk(reads[address], maxNodesPerCall) {
+			calls = append(calls, &nodeCall{address: address, reads: batch})
+		}
+	}
+	return calls
+}
+
+// takeHolder returns nil if no holder is left. A server with an overdue call is the last choice, and gets no hedge.
+func (f *fetcher) takeHolder(node *nodeFetch) *protocol.Replica {
+	index := slices.IndexFunc(node.untriedHolders, func(holder *protocol.Replica) bool {
+		return !f.calls.isOverdue(holder.Address)
+	})
+	if len(node.untriedHolders) == 0 || index < 0 && node.callCount > 0 {
+		return nil
+	}
+	index = max(index, 0)
+	holder := node.untriedHolders[index]
+	node.untriedHolders = slices.Delete(node.untriedHolders, index, index+1)
+	return holder
 }

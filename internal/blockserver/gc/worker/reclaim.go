@@ -13,6 +13,11 @@ import (
 // need the space.
 const lowSpaceDivisor = 20
 
+func isSpaceLow(localStore *store.Store) bool {
+	usage := localStore.Usage()
+	return usage.FreeBytes < usage.CapacityBytes/lowSpaceDivisor
+}
+
 // reclaimerSet has a goroutine for each store.
 type reclaimerSet struct {
 	worker *Worker
@@ -73,10 +78,7 @@ func (w *Worker) runBackgroundStep(ctx context.Context, localStore *store.Store,
 		return err
 	}
 	after := localStore.Statistics()
-	if after.PutBlocks == before.PutBlocks && after.ReadBlocks == before.ReadBlocks {
-		return ctx.Err()
-	}
-	if usage := localStore.Usage(); usage.FreeBytes < usage.CapacityBytes/lowSpaceDivisor {
+	if after.PutBlocks == before.PutBlocks && after.ReadBlocks == before.ReadBlocks || isSpaceLow(localStore) {
 		return ctx.Err()
 	}
 	return sched.Sleep(ctx, scheduler, scheduler.Now()-startTime)

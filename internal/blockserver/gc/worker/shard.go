@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -69,10 +70,11 @@ func (w *Worker) markShard(ctx context.Context, shard *protocol.ShardID) (*proto
 	if err := w.updateRoutes(ctx, servers); err != nil {
 		return nil, err
 	}
-	pacer := newCallPacer(w.options.Scheduler, w.getPollInterval())
-	results := newDelivery(w, servers, pacer, shard)
+	pacer := newCallPacer(w.options.Scheduler, w.getPollInterval(), w.chooseByteRate())
+	results, calls := newDelivery(w, servers, pacer, shard), newCallSet(ctx, &w.options, servers)
+	defer calls.cancelCalls()
 	pass := w.marker.StartPass(shard.Cycle.GetNumber(), shardEnvironment{
-		&fetcher{w, servers, pacer}, results, &rateLimiter{worker: w, updateTime: w.options.Scheduler.Now()},
+		&fetcher{w, servers, pacer, calls}, results, &rateLimiter{worker: w, updateTime: w.options.Scheduler.Now()},
 	})
 	var marked []block.FamilyID
 	request := &protocol.ScanShardRequest{Shard: shard}
@@ -87,13 +89,28 @@ func (w *Worker) markShard(ctx context.Context, shard *protocol.ShardID) (*proto
 		marked = appendFamilies(marked, page.MarkedFamilies...)
 		request.From = page.Next
 	}
+	if calls.hasOverdueCall() {
+		// The delivery does not wait for a server that the leader has meanwhile found to be down.
+		if err := w.updateRoutes(ctx, servers); err != nil {
+			return nil, err
+		}
+	}
 	outcome := &protocol.ShardOutcome{Skipped: pass.ListSkipped()}
 	if err := results.completeResults(ctx, pass.TakeKeys(), marked, outcome.Skipped); err != nil {
 		return nil, err
 	}
 	outcome.UnreachableServers = results.addFailedAddresses(servers.ListUnreachable())
+	outcome.CoversEveryPartition = results.coversEveryPartition()
 	w.markedShardCount.Add(1)
 	return outcome, nil
+}
+
+// chooseByteRate takes this server's free space for the cluster's, because placement keeps the stores equally full.
+func (w *Worker) chooseByteRate() float64 {
+	if slices.ContainsFunc(w.options.Stores.ListOpenStores(), isSpaceLow) {
+		return lowSpaceByteRate
+	}
+	return initialByteRate
 }
 
 func appendFamilies(families []block.FamilyID, numbers ...uint64) []block.FamilyID {

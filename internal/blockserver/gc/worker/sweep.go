@@ -59,10 +59,15 @@ type cycleSweep struct {
 // sourceOpener completes a cycleSweep with a source of live keys.
 type sourceOpener func(*cycleSweep, *protocol.SweepPlan) error
 
-// sweepCycle sweeps every replica that is behind cycle. An error means that trying the same cycle again may succeed.
-func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource sourceOpener) (sweepResult, error) {
-	// The replicas are listed before the plan is requested, because heartbeats keep raising the stores' revisions.
-	replicas := slices.DeleteFunc(w.listReplicas(), func(replica localReplica) bool { return replica.sweptCycle >= cycle })
+func (w *Worker) listUnsweptReplicas(cycle uint64) []localReplica {
+	return slices.DeleteFunc(w.listReplicas(), func(replica localReplica) bool { return replica.sweptCycle >= cycle })
+}
+
+// sweepCycle sweeps replicas, which are behind cycle. An error means that trying the same cycle again may succeed.
+// The replicas are listed before the plan is requested, because heartbeats keep raising the stores' revisions.
+func (w *Worker) sweepCycle(
+	ctx context.Context, cycle uint64, replicas []localReplica, openSource sourceOpener,
+) (sweepResult, error) {
 	if len(replicas) == 0 {
 		return sweepResult{}, nil
 	}

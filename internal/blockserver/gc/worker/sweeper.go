@@ -6,16 +6,25 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
+
+// A replica without a result searches for a peer that has swept after each of promptSearchCount polls, and then ever
+// more rarely, down to once in maxSearchPollCount polls. After a power loss, no peer may have a result either.
+const promptSearchCount, maxSearchPollCount = 3, 8
 
 // sweeper decides which cycles to sweep, and discards their spooled results afterwards.
 type sweeper struct {
 	worker *Worker
 	// handledCycle is the newest released cycle that was swept, or found impossible to sweep.
 	handledCycle uint64
+	// After missCount searches in a row that swept no replica of handledCycle, the next waits until nextSearchTime.
+	missCount      int
+	nextSearchTime time.Duration
 
 	// mutex guards what the poll loop reports.
 	mutex   sync.Mutex
@@ -86,14 +95,25 @@ func (s *sweeper) sweepReleasedCycles(ctx context.Context, newest uint64) error 
 			s.worker.spools.removeCycle(cycle)
 		}
 	}
-	s.handledCycle = newest
+	s.handledCycle, s.missCount, s.nextSearchTime = newest, 0, 0
 	return nil
 }
 
 // catchUpReplicas sweeps the replicas that are still behind handledCycle, and reports whether it swept
 // the last of them.
 func (s *sweeper) catchUpReplicas(ctx context.Context) (bool, error) {
+	scheduler := s.worker.options.Scheduler
+	if scheduler.Now() < s.nextSearchTime {
+		return false, nil
+	}
 	result, err := s.worker.sweepFromPeers(ctx, s.handledCycle)
+	if result.sweptReplicaCount > 0 || result.omittedReplicaCount == 0 {
+		s.missCount = 0
+	} else if s.missCount++; s.missCount > promptSearchCount {
+		interval := s.worker.getPollInterval()
+		backoff := sched.Backoff{Initial: 2 * interval, Limit: maxSearchPollCount * interval}
+		s.nextSearchTime = scheduler.Now() + backoff.ComputeDelay(s.missCount-promptSearchCount-1)
+	}
 	hasCaughtUp := err == nil && result.sweptReplicaCount > 0 && result.omittedReplicaCount == 0
 	if hasCaughtUp {
 		s.recordFailure(s.handledCycle, result)

@@ -75,6 +75,9 @@ type Worker struct {
 	// acknowledged is the request that directive answers. It is nil after a poll that failed.
 	acknowledged *protocol.PollGCRequest
 
+	// interruptedCycle is the field of PollGCRequest. It belongs to the poll loop.
+	interruptedCycle *uint64
+
 	// task belongs to the poll loop. marker and routes belong to task while it runs, and otherwise to the poll loop.
 	task   *shardTask
 	marker *mark.Marker
@@ -173,7 +176,7 @@ func (w *Worker) ObserveKeepaliveAnswer(isCurrent bool, deadline time.Duration) 
 func (w *Worker) pollLeader(ctx context.Context, group *sched.Group) error {
 	request := w.buildPollRequest()
 	if deadline := w.currentDeadline.Load(); deadline != nil && w.options.Scheduler.Now() < *deadline &&
-		w.task == nil && proto.Equal(request, w.acknowledged) {
+		w.task == nil && isSameReport(request, w.acknowledged) {
 		return nil
 	}
 	w.acknowledged = nil
@@ -182,6 +185,7 @@ func (w *Worker) pollLeader(ctx context.Context, group *sched.Group) error {
 		return err
 	}
 	w.acknowledged = request
+	w.interruptedCycle = cmp.Or(w.interruptedCycle, &directive.InterruptedCycle)
 	w.directive.Store(directive)
 	if request.Outcome != nil {
 		w.task = nil
@@ -199,8 +203,19 @@ func (w *Worker) pollLeader(ctx context.Context, group *sched.Group) error {
 	return nil
 }
 
+// isSameReport ignores the growth of StallTime, which the leader measures by itself. previous may be nil.
+func isSameReport(current, previous *protocol.PollGCRequest) bool {
+	current = proto.CloneOf(current)
+	if previous.GetStallTime() > 0 {
+		current.StallTime = min(current.StallTime, previous.StallTime)
+	}
+	return proto.Equal(current, previous)
+}
+
 func (w *Worker) buildPollRequest() *protocol.PollGCRequest {
-	request := &protocol.PollGCRequest{Address: w.options.Address, Incarnation: w.incarnation}
+	request := &protocol.PollGCRequest{
+		Address: w.options.Address, Incarnation: w.incarnation, InterruptedCycle: w.interruptedCycle,
+	}
 	for _, replica := range w.listReplicas() {
 		if request.OldestSweptCycle == nil || replica.sweptCycle < *request.OldestSweptCycle {
 			request.OldestSweptCycle = new(replica.sweptCycle)
