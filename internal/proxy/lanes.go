@@ -99,6 +99,9 @@ func (p *Proxy) forwardRequest(
 		}
 		return p.Catalog.Forward(ctx, method, body, payload, admit)
 	}
+	if method == protocol.GetWritablePartitions.Descriptor {
+		return p.samples.shareSample(ctx, p.options.Scheduler, send)
+	}
 	if method == protocol.Lookup.Descriptor && used.waitingCount.Load() > 0 {
 		return p.lookups.mergeLookup(ctx, p.options.Scheduler, lookupKey{peer, request.Priority, string(body)}, send)
 	}

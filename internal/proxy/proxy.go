@@ -42,6 +42,7 @@ type Proxy struct {
 	options  Options
 	streams  *streamSet
 	lookups  lookupTable
+	samples  sampleSharer
 	watches  *watch.Hub
 	health   *leaderCheck
 	services []service

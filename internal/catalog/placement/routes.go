@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
@@ -31,7 +32,10 @@ type writableRoutes struct {
 
 func findWritableRoutes(cluster *policy.Cluster, routes []*protocol.Route) *writableRoutes {
 	writable, err := policy.FindWritable(cluster)
-	return &writableRoutes{Writable: writable, routes: routes, err: err, canCreatePartition: cluster.CanCreatePartition()}
+	return &writableRoutes{
+		Writable: writable, routes: routes, err: err,
+		canCreatePartition: !errors.Is(err, errcode.NoSpace) && cluster.CanCreatePartition(),
+	}
 }
 
 // loadWritableRoutes computes the routes if the controller has not yet, because a new leader renews leases at once.

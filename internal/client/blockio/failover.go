@@ -275,9 +275,9 @@ func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) er
 	return cmp.Or(ctx.Err(), f.client.lifetime.Err())
 }
 
-// findSpaceError returns non-nil if, by an answer of the catalog during this put, every partition has a full member.
+// findSpaceError returns non-nil if, by a current answer of the catalog, every partition has a full member.
 func (f *failover) findSpaceError(snapshot writableSnapshot) error {
-	if snapshot.refreshCount == f.initialRefreshCount {
+	if snapshot.refreshCount == f.initialRefreshCount && !snapshot.isKnownFull(f.client.scheduler.Now()) {
 		return nil
 	}
 	if errors.Is(snapshot.err, errcode.NoSpace) {

@@ -19,6 +19,8 @@ type writableSnapshot struct {
 	err error
 	// canCreatePartition means that the catalog would replace routes that have a full member.
 	canCreatePartition bool
+	// Until fullUntil, an err of errcode.NoSpace fails a put without another request.
+	fullUntil time.Duration
 	// refreshCount is the number of successful GetWritablePartitions calls so far.
 	refreshCount int
 }
@@ -42,6 +44,15 @@ type writableSet struct {
 
 // A put waits for up to standbyRefreshTimeout instead of using standby routes that are older than standbyLifetime.
 const standbyLifetime, standbyRefreshTimeout = 3 * time.Second, time.Second
+
+// A client trusts the answer that the cluster is full for up to fullDelayPerClient times the number of clients. All of
+// them together then ask at a constant rate, and resume their uploads gradually.
+const fullDelayPerClient, maxFullDelay = time.Millisecond, 10 * time.Second
+
+// isKnownFull reports whether a put should fail with s.err without asking the catalog.
+func (s writableSnapshot) isKnownFull(now time.Duration) bool {
+	return errors.Is(s.err, errcode.NoSpace) && now < s.fullUntil
+}
 
 // refreshStandbyRoutes keeps a client from writing to one rack after the outage of the other has ended.
 func (w *writableSet) refreshStandbyRoutes(ctx context.Context) {
@@ -73,7 +84,11 @@ func (w *writableSet) update(partitions *protocol.WritablePartitions) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.snapshot.err = partitions.Error.Decode()
-	w.snapshot.canCreatePartition = partitions.CanCreatePartition
+	w.snapshot.canCreatePartition, w.snapshot.fullUntil = partitions.CanCreatePartition, w.scheduler.Now()
+	if errors.Is(w.snapshot.err, errcode.NoSpace) {
+		delay := min(time.Duration(w.catalog.GetClientCount())*fullDelayPerClient, maxFullDelay)
+		w.snapshot.fullUntil += sched.Backoff{Initial: delay, Limit: delay}.DrawDelay(w.scheduler, 0)
+	}
 	if len(partitions.Routes) > 0 || errors.Is(w.snapshot.err, errcode.NoSpace) {
 		w.snapshot.routes, w.isStandby, w.updateTime = partitions.Routes, partitions.IsStandby, w.scheduler.Now()
 	}

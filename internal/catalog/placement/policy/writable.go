@@ -28,6 +28,8 @@ const (
 	// The bounds keep the traffic spread over all stores.
 	halvingFill                  = 0.015
 	minCorrection, maxCorrection = 0.25, 2
+	// Once exhaustedPercent of the stores are full, uploads need three machines with minFreePercent free on a store.
+	exhaustedPercent, minFreePercent = 75, 2
 )
 
 // Writable is the set of partitions that accept uploads, weighted by free space. It is immutable.
@@ -46,6 +48,9 @@ func (w Writable) ListPartitions() []block.PartitionID { return w.partitions }
 // FindWritable returns the writable partitions. If there is none, it returns errcode.NoSpace or errcode.Unavailable.
 // A store of Unknown liveness counts as writable, so that a change of leader interrupts no upload.
 func FindWritable(cluster *Cluster) (Writable, error) {
+	if err := checkExhaustion(cluster); err != nil {
+		return Writable{}, err
+	}
 	shares := computeFreeShares(cluster)
 	reduceSlowShares(cluster, shares)
 	reduceFillingShares(cluster, shares)
@@ -64,6 +69,34 @@ func FindWritable(cluster *Cluster) (Writable, error) {
 		}
 	}
 	return Writable{}, explainUnwritable(cluster)
+}
+
+// checkExhaustion returns errcode.NoSpace if only the remainders of a few stores are free. Every client would send its
+// puts to those, which would make their hosts unresponsive for reads and marks too.
+func checkExhaustion(cluster *Cluster) error {
+	machinesWithSpace, fullCount, runningCount := map[string]bool{}, 0, 0
+	for _, store := range cluster.Stores {
+		switch {
+		case store.Liveness == Down:
+			continue
+		case store.Liveness == Up && store.FreeBytes < cluster.MinFreeBytes:
+			fullCount++
+		case store.Liveness == Unknown || 100*float64(store.FreeBytes) >= minFreePercent*store.getCapacity():
+			machinesWithSpace[store.Machine] = true
+		}
+		runningCount++
+	}
+	// With fewer stores that are not full, explainUnwritable has the cause.
+	if runningCount-fullCount < block.ReplicaCount || 100*fullCount < exhaustedPercent*runningCount ||
+		len(machinesWithSpace) >= block.ReplicaCount {
+		return nil
+	}
+	return newNoSpaceError(fullCount, len(cluster.Stores))
+}
+
+func newNoSpaceError(fullCount, storeCount int) error {
+	return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
+		fullCount, storeCount)
 }
 
 // IsStandby reports whether the partition has all its members in one rack, to be writable without the only other rack.
@@ -190,8 +223,7 @@ func explainUnwritable(cluster *Cluster) error {
 			"uploads need block servers on %d machines, and %d are up: start or add block servers",
 			block.ReplicaCount, len(upMachines))
 	case fullCount > 0 && !cluster.CanCreatePartition():
-		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
-			fullCount, len(cluster.Stores))
+		return newNoSpaceError(fullCount, len(cluster.Stores))
 	}
 	return errcode.Unavailable.Errorf("no partition has %d members that are up and have read the cluster map yet",
 		block.ReplicaCount)
