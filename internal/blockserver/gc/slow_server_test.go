@@ -28,8 +28,8 @@ func measureMark(cluster *gctest.Cluster) time.Duration {
 	return duration
 }
 
-// The servers are up for the leader, as overloaded ones are. The files have 4 levels of nodes, which the marks fetch one
-// after the other.
+// The servers are up for the leader, as overloaded ones are. The files have 4 levels of nodes, which a mark fetches
+// one after the other.
 func TestMarkDoesNotWaitForServersThatAnswerLateOrNever(t *testing.T) {
 	const serverCount, pollInterval = 20, 2 * time.Second
 	for _, delay := range []time.Duration{0, 3 * time.Second, time.Hour} {
