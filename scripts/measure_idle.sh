@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures an idle cluster on this machine: the CPU time of its nodes, and the requests that each kind of node serves.
 # Usage: measure_idle.sh COWSTORE SERVER_COUNT CLIENT_COUNT [FLAG of `dev up`]...
-# It needs curl and jq, and about 20 MiB of memory for each block server.
+# It needs curl and jq, and about 20 MiB of memory for each block server. AFTERWARDS is a command to run on the cluster.
 set -euo pipefail
 cowstore=$1 server_count=$2 client_count=$3
 shift 3
@@ -64,3 +64,4 @@ echo "per second, summed over the nodes of each group; the leader was $leader:"
 awk -v cpu_period="$measured_seconds" -v scrape_period="$scrape_period" '
 	{ sums[$1 " " $2] += $3 / ($2 == "cpu_ms" ? cpu_period : scrape_period) }
 	END { for (key in sums) if (sums[key] >= 0.1) printf "%s %.1f\n", key, sums[key] }' "$directory/samples" | sort
+eval "${AFTERWARDS:-}"

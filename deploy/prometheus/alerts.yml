@@ -27,7 +27,9 @@ groups:
 
       # This covers every cause that no other rule names. The delay outlasts the restart of a machine.
       - alert: CowstoreUnhealthy
-        expr: max(cowstore_cluster_healthy) == 0 unless max(cowstore_cluster_node_maintenance) == 1
+        expr: >-
+          (max(cowstore_cluster_healthy) == 0 unless max(cowstore_cluster_node_maintenance) == 1)
+          or max(cowstore_cluster_critical) == 1
         for: 15m
         labels: {severity: warning}
         annotations:

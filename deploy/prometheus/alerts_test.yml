@@ -204,6 +204,20 @@ tests:
             exp_annotations:
               summary: The certificate of b1 expires in 10 days. Run `cowstore renew-certificate` with its node.toml.
 
+  # Maintenance does not silence a critical alert.
+  - interval: 1m
+    input_series:
+      - {series: 'cowstore_cluster_node_maintenance{name="b1", role="block-server"}', values: '1x20'}
+      - {series: 'cowstore_cluster_healthy', values: '0x20'}
+      - {series: 'cowstore_cluster_critical', values: '1x20'}
+    alert_rule_test:
+      - alertname: CowstoreUnhealthy
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: The cluster has been unhealthy for 15 minutes. `cowstore status` shows the cause and the remedy.
+
   # Maintenance silences its own node, and the alerts that any stopped node raises, until it ends.
   - interval: 1m
     input_series:

@@ -134,7 +134,11 @@ func (r spaceReport) formatRows(trend *protocol.SpaceTrend, shares *protocol.Spa
 	if r.DaysUntilFull == nil {
 		return append(rows, []string{"Full in:", "never", "the cluster is not filling"})
 	}
-	return append(rows, []string{"Full in:", fmt.Sprintf("%.1f days", *r.DaysUntilFull), fmt.Sprintf(
+	remaining := fmt.Sprintf("%.1f days", *r.DaysUntilFull)
+	if *r.DaysUntilFull < 1 {
+		remaining = units.FormatDuration(time.Duration(*r.DaysUntilFull * float64(24*time.Hour)).Round(time.Minute))
+	}
+	return append(rows, []string{"Full in:", remaining, fmt.Sprintf(
 		"at %s a day over the last %s", units.FormatSize(int64(trend.BytesPerDay)),
 		units.FormatDuration(time.Duration(trend.Period).Round(time.Second)))})
 }

@@ -74,6 +74,15 @@ func TestRackIsServicedUnderLoad(t *testing.T) {
 		require.NoError(t, cluster.KillNode(t.Context(), name))
 	}
 	waitForCondition(t, func() bool { return runJSON[repairInfo](t, cluster, "repair", "status").PostponedBytes > 0 })
+	status := cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool {
+		return status.Leader != "" &&
+			!slices.ContainsFunc(status.Nodes, func(node *protocol.NodeStatus) bool { return node.Up && node.Rack == rack })
+	})
+	for _, alert := range status.Alerts {
+		for _, name := range names {
+			require.NotContains(t, alert.Remedy, "remove "+name)
+		}
+	}
 	putContent(t, cluster, "/during", content)
 	requireContent(t, cluster, content, "/data")
 

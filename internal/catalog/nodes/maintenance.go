@@ -182,6 +182,14 @@ func (s *Service) proposeWindows(ctx context.Context, names []string, duration t
 	return err
 }
 
+// matchOutageAlert matches the alert that a catalog replica or a proxy is down, whose remedy offers to remove it.
+func matchOutageAlert(node *protocol.NodeStatus) func(*protocol.Alert) bool {
+	return func(alert *protocol.Alert) bool {
+		return (alert.Name == "catalog_replica_down" || alert.Name == "proxy_down") &&
+			strings.Contains(alert.Message, " at "+node.Address+" ")
+	}
+}
+
 func reportMaintenance(reader state.Reader, status *protocol.ClusterStatus) {
 	windows := listWindows(reader)
 	var names []string
@@ -192,6 +200,7 @@ func reportMaintenance(reader state.Reader, status *protocol.ClusterStatus) {
 		})
 		if node.InMaintenance = isFound; isFound {
 			names = append(names, node.Name)
+			status.Alerts = slices.DeleteFunc(status.Alerts, matchOutageAlert(node))
 			firstEndEpoch = min(cmp.Or(firstEndEpoch, windows[index].EndEpoch), windows[index].EndEpoch)
 		}
 	}

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -103,6 +104,8 @@ func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
 			addFlag(labeled, "cluster_state_check", "Result of comparing a catalog replica's state with the others'.", true)
 		}
 	}
+	addFlag(scrape, "cluster_critical", "Whether an alert is critical.",
+		slices.ContainsFunc(status.Alerts, (*protocol.Alert).GetCritical))
 	countByName := map[string]int{}
 	for _, alert := range status.Alerts {
 		countByName[alert.Name]++
