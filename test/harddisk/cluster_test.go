@@ -29,6 +29,7 @@ import (
 var (
 	serverCount      = flag.Int("servers", 6, "number of block servers")
 	cycleInterval    = flag.Duration("cycle-interval", 2*time.Second, "time between garbage collection cycles")
+	diskTiB          = flag.Int64("disk-tib", 1, "capacity of each disk, from which the size of its segments follows")
 	replicasPerStore = flag.Int("replicas-per-store", 0, "mean number of partitions on a disk, if not the default")
 )
 
@@ -62,7 +63,7 @@ func runSizedCluster(t *testing.T, serverCount int, test func(*testing.T, *clust
 		})}
 		defer c.Close()
 		for range serverCount {
-			c.AddServer(nil, 1<<40).Start()
+			c.AddServer(nil, *diskTiB<<40).Start()
 		}
 		time.Sleep(15 * time.Second) // Placement creates the partitions.
 		test(t, c)

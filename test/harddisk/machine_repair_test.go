@@ -18,12 +18,33 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
-var partitionMiB = flag.Int("partition-mib", 128, "size of each partition of the lost server")
+var (
+	partitionMiB = flag.Int("partition-mib", 128, "size of each partition of the lost server")
+	sharedCount  = flag.Int("shared-partitions", 0, "fill only this many partitions, which have one source in common")
+)
 
 func isMember(route *protocol.Route, server *blocklayer.Server) bool {
 	return slices.ContainsFunc(route.Members, func(member *protocol.Replica) bool {
 		return member.Address == server.Address
 	})
+}
+
+// selectRoutesOfOneSource returns sharedCount of routes that have one surviving member in common, and no other.
+func (c *cluster) selectRoutesOfOneSource(routes []*protocol.Route) []*protocol.Route {
+	for _, source := range c.Servers[1:] {
+		shared := slices.DeleteFunc(slices.Clone(routes), func(r *protocol.Route) bool { return !isMember(r, source) })
+		addresses := map[string]bool{}
+		for _, route := range shared {
+			for _, member := range route.Members {
+				addresses[member.Address] = true
+			}
+		}
+		if len(shared) == *sharedCount && len(addresses) == len(shared)+2 {
+			return shared
+		}
+	}
+	c.t.Skipf("no server shares %d partitions with the lost one", *sharedCount)
+	return nil
 }
 
 // fillPartitionsOf writes blocks of a transaction that never closes to the other members of each partition of lost.
@@ -34,6 +55,9 @@ func (c *cluster) fillPartitionsOf(lost *blocklayer.Server) (partitionCount, blo
 	routes := slices.DeleteFunc(response.Routes, func(route *protocol.Route) bool {
 		return !isMember(route, lost)
 	})
+	if *sharedCount > 0 {
+		routes = c.selectRoutesOfOneSource(routes)
+	}
 	content := slices.Repeat([]byte{1}, repairedBlockSize)
 	pointer := block.NewPointer(block.ID{Transaction: 1 << 50}, content)
 	for range *partitionMiB << 20 / repairedBlockSize {
