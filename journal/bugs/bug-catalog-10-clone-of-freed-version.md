@@ -1,6 +1,6 @@
 # catalog-10: After a catalog restore, a freed version can be cloned or restored over an intact file
 
-Status: open
+Status: fixed
 
 A model suspected it, and the catalog's developer, a model, reproduced it on real processes. A file was deleted and swept after a downloaded
 backup, which was then restored. `clone --force` and `restore` of that version succeeded, and left an unreadable file. The intact version that
@@ -21,13 +21,18 @@ A new tester, a model, paused all three holders of a root: a mount's `cp` of a l
 lookup now has a timeout of 2 s, and `TestUnresponsiveServersDelayTheRootQueryOnlyUntilItsTimeout` was seen to fail without it. The leader's 5 s
 remain, so in that state, after a restore, `clone --timeout 2s` exits 6. A lower limit would pass more freed versions when servers are slow.
 
-**What remains.** A root passes if the servers cannot confirm its loss within 5 s, as while one is down (recorded-23), or if the sweep was
-interrupted before it. Refusing then would stop all clones of old files during an outage. `clone -r` and `restore -r` of a directory are not
-checked; they replace no file.
+**Second fix.** A root still passed if the servers could not confirm its loss within 5 s, as while one was down, or if the sweep was interrupted
+before it. Refusing was thought to stop all clones of old files during an outage. That was wrong: any one holder can confirm that a root exists, so
+only a file that nobody can read has to wait. The check now needs that confirmation, and otherwise the client retries until its timeout.
 
-**Test.** `test/bugs/testdata/remaining/catalog-10_freed_version_is_cloned_during_outage.sh`
+The root does not show an interrupted sweep, so from the restore until `verify` has run, a block server looks up every block of the source
+(`SurveyVersions`, level 3). Doing so for ever would make each clone of an old file linear in its size. Once `verify` has reported such a version,
+it is like one that lost its blocks with three disks. A rollback (`restore -r` of a past state) replaces files too, and is refused until then.
 
-After this fix, a new tester, a model, saw `IsAvailable` pass intact dense, sparse and cloned files within 50 ms, with each block server
+`TestFreedVersionIsNotClonedWhileAServerIsDown` and `TestVersionWithOnlyItsRootIsNotClonedAfterARestore` were seen to fail without it. A catalog that
+was never restored pays nothing.
+
+After the first fix, a new tester, a model, saw `IsAvailable` pass intact dense, sparse and cloned files within 50 ms, with each block server
 paused in turn and with two stopped.
 
 On restored catalogs, that tester saw no refusal when cloning and restoring 8 kinds of intact entries, nor in 849 clones during 95 kills and pauses of nodes; with the timeout and without a restore, `cp` beside three paused holders took 2 s.

@@ -281,9 +281,7 @@ func TestVersionFreedAfterTheBackupIsNeitherClonedNorRestored(t *testing.T) {
 
 	client := f.Dial(t)
 	for path, freedVersion := range freedVersions {
-		waitUntil(t, "a read of "+path+" reports the loss", func() bool {
-			return strings.Contains(f.Run(t, "get", path, "-").Stderr, "serves an intact copy")
-		})
+		f.waitForReportedLoss(path)
 		_, err := client.Update(t.Context(), func(transaction *cowstore.Transaction) error {
 			_, err := transaction.Clone(t.Context(), path, "/intact", cowstore.Force())
 			return err

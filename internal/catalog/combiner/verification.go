@@ -74,7 +74,7 @@ func (t *verificationTable) removeEntry(removed *verification) {
 	t.entries = slices.DeleteFunc(t.entries, func(entry *verification) bool { return entry == removed })
 }
 
-// VerifyRootBlock implements namespace.Options.VerifyRootBlock.
+// VerifyRootBlock returns errcode.Corrupt if no block server has the block that root points to.
 func (s *Service) VerifyRootBlock(ctx context.Context, root *protocol.Root) error {
 	term, err := s.getLeader(ctx)
 	if err != nil {

@@ -4,26 +4,18 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // A restored catalog can have versions whose blocks were freed after the backup. Cloning or restoring one reads no
-// block, and could replace an intact file. So the leader looks up the root block, which is freed with the others.
+// block, and could replace an intact file. So the leader first has the block servers confirm that they have it.
 
-const (
-	// rootCheckTimeout bounds the delay of one commit. A root that could not be checked passes, because a clone needs no
-	// block server.
-	rootCheckTimeout     = 5 * time.Second
-	rootCheckConcurrency = 32
-)
-
-// refuseFreedVersions returns a refusal if command would clone or restore a file of an earlier era whose root is gone.
+// refuseFreedVersions returns a refusal if command would clone or restore a file of an earlier era that is gone.
 func (s *Service) refuseFreedVersions(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
 	operations := command.Request.Operations
 	era := block.GetTransactionEra(block.TransactionID(command.Request.Attempt.Transaction))
@@ -37,36 +29,36 @@ func (s *Service) refuseFreedVersions(ctx context.Context, command *catalogpb.Co
 		}
 		return operation.GetClone() != nil || operation.GetRestore() != nil
 	}
-	if era == 0 || s.options.VerifyRootBlock == nil || !slices.ContainsFunc(operations, copiesRoot) {
+	if era == 0 || s.options.FindFreedVersion == nil || !slices.ContainsFunc(operations, copiesRoot) {
 		return nil, nil
 	}
 	result, err := s.simulateCommit(command)
 	if err != nil {
 		return nil, err
 	}
-	checkContext, cancel := s.options.Scheduler.WithTimeout(ctx, rootCheckTimeout)
-	defer cancel()
-	checks, failures := sched.NewGroup(s.options.Scheduler, rootCheckConcurrency), make([]error, len(operations))
+	var copied []*protocol.VersionRoot
 	for index, file := range result.GetFiles() {
-		if copiesRoot(operations[index]) && isEarlier(file.Root) && checkContext.Err() == nil {
-			checks.Go(func() error {
-				failures[index] = s.options.VerifyRootBlock(checkContext, file.Root)
-				return nil
-			})
+		if copiesRoot(operations[index]) && isEarlier(file.Root) {
+			// The simulated commit assigns no version, so the index stands for it.
+			copied = append(copied, &protocol.VersionRoot{Version: uint64(index), Root: file.Root})
 		}
 	}
-	_ = checks.Wait() // failures has the errors.
-	for index, failure := range failures {
-		switch {
-		case errors.Is(failure, errcode.NotLeader):
-			return nil, failure
-		case errors.Is(failure, errcode.Corrupt):
-			refusal := newRefusal(errcode.Corrupt.Errorf(
-				"%q would be unreadable, because its source was lost, or freed before the catalog was restored: %s",
-				operations[index].Path, failure.Error()))
-			refusal.FailedOperation = uint32(index)
-			return refusal, nil
-		}
+	index, err := s.options.FindFreedVersion(ctx, copied)
+	if !errors.Is(err, errcode.Corrupt) {
+		return nil, err
 	}
-	return nil, ctx.Err()
+	refusal := newRefusal(errcode.Corrupt.Errorf(
+		"%q would be unreadable, because its source was lost, or freed before the catalog was restored: %s",
+		operations[index].Path, err.Error()))
+	refusal.FailedOperation = uint32(index)
+	return refusal, nil
+}
+
+// checkRollback refuses to replace a directory by a past state of which any version may have been freed.
+func (s *Service) checkRollback(reader state.Reader, request *protocol.CloneDirectoryRequest) error {
+	if request.ReplacesDirectory && s.options.IsRestoreUnverified != nil && s.options.IsRestoreUnverified(reader) {
+		return errcode.Conflict.Errorf("the catalog was restored, so the past files of %q may have been freed: "+
+			"an administrator must run `cowstore verify` first", request.Path)
+	}
+	return nil
 }

@@ -48,8 +48,11 @@ type Options struct {
 	GateNames func(ctx context.Context, lease uint64, names []*protocol.DirectoryName) (done func(), refusal, err error)
 	// VerifyTree, if set, reads the tree nodes that root adds to base. It returns errcode.Corrupt for a missing one.
 	VerifyTree func(ctx context.Context, base, root *protocol.Root) error
-	// VerifyRootBlock, if set, returns errcode.Corrupt if no block server has the block that root points to.
-	VerifyRootBlock func(ctx context.Context, root *protocol.Root) error
+	// FindFreedVersion, if set, succeeds only if block servers have each of versions. With errcode.Corrupt it returns
+	// one that is gone.
+	FindFreedVersion func(ctx context.Context, versions []*protocol.VersionRoot) (version uint64, err error)
+	// IsRestoreUnverified may be nil.
+	IsRestoreUnverified func(state.Reader) bool
 	// EstimatePreviousLeaderTime, if set, is nodecheck.LeaderClock.EstimateTime.
 	EstimatePreviousLeaderTime func(now time.Duration) (unixTime int64, ok bool)
 }

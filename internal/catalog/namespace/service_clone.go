@@ -79,6 +79,9 @@ func (s *Service) runDirectoryClone(
 	// The snapshot is taken after the clone's observed epoch is in force, so none of its current versions is purged.
 	err = database.Read(ctx, func(reader state.Reader) error {
 		source, target, err := findCloneSource(reader, caller, request)
+		if err == nil {
+			err = s.checkRollback(reader, request)
+		}
 		if err != nil {
 			finish.Refusal = newPathRefusal(reader, request.Path, err)
 			return nil

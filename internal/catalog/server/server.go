@@ -192,9 +192,8 @@ func New(options Options) *Server {
 		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
 			return server.Combiner.VerifyTree(ctx, base, root)
 		},
-		VerifyRootBlock: func(ctx context.Context, root *protocol.Root) error {
-			return server.Combiner.VerifyRootBlock(ctx, root)
-		},
+		FindFreedVersion:           server.findFreedVersion,
+		IsRestoreUnverified:        gc.IsRestoreUnverified,
 		EstimatePreviousLeaderTime: server.NodeCheck.LeaderClock.EstimateTime,
 	})
 	server.changes = changefeed.New(options.Scheduler, logger, server.Catalog)
