@@ -20,7 +20,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -33,13 +32,15 @@ import (
 // The format version is the feature level. It covers the tables, the commands and the snapshot stream.
 const headerKey = "\x00"
 
+const lastLevel = len(pebble.Options{}.Levels) - 1
+
 // Options configure a Machine.
 type Options struct {
 	FS        vfs.FS
 	Directory string
 	// Logger may be nil.
 	Logger *slog.Logger
-	// CacheSize bounds the block cache. The other memory limits derive from it. 0 selects baseCacheSize.
+	// CacheSize determines the sizes of the caches and the write buffers. 0 selects baseCacheSize.
 	CacheSize int64
 }
 
@@ -98,6 +99,8 @@ func Open(options Options) (*Machine, error) {
 			}
 		}
 	}})
+	compacted := sched.NewSignal()
+	dbOptions.AddEventListener(pebble.EventListener{CompactionEnd: func(pebble.CompactionInfo) { compacted.Notify() }})
 	db, err := pebble.Open(options.Directory, dbOptions)
 	if errors.Is(err, syscall.EAGAIN) {
 		err = errcode.Conflict.Errorf("the directory is in use by another process")
@@ -105,8 +108,8 @@ func Open(options Options) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open catalog state in %s: %w", options.Directory, err)
 	}
-	if header, ok := getValue(db, headerKey); ok && !feature.Level(header[0]).IsSupported() {
-		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
+	if version := readFormatVersion(db); !feature.Level(version).IsSupported() {
+		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, version), db.Close())
 	}
 	machine := &Machine{
 		db:          db,
@@ -119,7 +122,11 @@ func Open(options Options) (*Machine, error) {
 		prefetcher:  startPrefetcher(),
 	}
 	bufferSize := min(max(min(options.CacheSize, baseCacheSize)/8, options.CacheSize/16), maxBufferSize)
-	machine.storage = newStorage(db, int(bufferSize), int(options.CacheSize/2))
+	machine.storage = &storage{
+		db: db, dbOptions: dbOptions, directory: options.Directory, bufferSize: int(bufferSize),
+		cacheSize: int(options.CacheSize / 2),
+	}
+	machine.storage.start(compacted)
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
@@ -130,20 +137,30 @@ func Open(options Options) (*Machine, error) {
 	return machine, nil
 }
 
+func readFormatVersion(db *pebble.DB) byte {
+	for _, header := range scanValues(db, []byte(headerKey), []byte{1}) {
+		return header[0]
+	}
+	return byte(feature.Level1)
+}
+
 func newPebbleOptions(options Options) *pebble.Options {
 	dbOptions := &pebble.Options{
 		FS:                 tableCheckingFS{options.FS},
 		Logger:             pebblelog.New(options.Logger),
 		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
-		CacheSize:          options.CacheSize,
+		// Only scans use the block cache.
+		CacheSize: min(options.CacheSize, baseCacheSize),
 		// A full write buffer exceeds the memtable, so Pebble flushes it as it is, without building a skip list.
 		MemTableSize:                uint64(min(options.CacheSize, baseCacheSize) / 64),
 		MemTableStopWritesThreshold: 32,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
-	dbOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	dbOptions.Levels[0].FilterPolicy = filterPolicy
+	// Most reads that reach the last level find their row, and its filters would take the most memory.
+	dbOptions.Levels[lastLevel].FilterPolicy = pebble.NoFilterPolicy
 	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
 	dbOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A file has the rows of one table, so that compactions do not rewrite a table that only grows at its end.
@@ -264,15 +281,12 @@ func (m *Machine) Sync() error {
 	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
 	default:
 	}
-	if err := m.waitForFlush(m.storage.drainBuffers()); err != nil {
-		return err
-	}
-	flushed, err := m.db.AsyncFlush()
-	if err != nil {
+	// Each repetition of a failed Sync would otherwise add a frozen buffer, which every read searches.
+	if err := m.waitForFlush(m.storage.getWritten()); err != nil {
 		return err
 	}
 	defer m.adjustPrefetch()
-	return m.waitForFlush(flushed)
+	return m.waitForFlush(m.storage.drainBuffers())
 }
 
 func (m *Machine) waitForFlush(done <-chan struct{}) error {

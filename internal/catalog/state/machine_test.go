@@ -75,8 +75,8 @@ func openMachine(t *testing.T, fileSystem vfs.FS) *Machine {
 	machine, err := Open(Options{FS: fileSystem, Directory: "/state"})
 	require.NoError(t, err)
 	// A write buffer fills in a few commands, and a segment of the row cache holds one row.
-	machine.storage.latest.release()
-	machine.storage = newStorage(machine.db, 1000, 0)
+	machine.storage.bufferSize, machine.storage.cacheSize = 1000, 0
+	require.NoError(t, machine.storage.changeDirectly(func() error { return nil }))
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	mutateCommand.Register(machine, func(tx *Tx, seed *number) (*map[uint64]uint64, error) {
 		before := readNumbers(tx)
@@ -203,7 +203,7 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	machine, err := Open(options)
 	require.NoError(t, err)
 	require.NoError(t,
-		errors.Join(machine.db.Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
+		errors.Join(machine.db.Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.db.Flush(), machine.Close()))
 	_, err = Open(options)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.ErrorContains(t, err, "format version 99")

@@ -70,7 +70,7 @@ func (v *view) get(key []byte) (value []byte, exists bool) {
 	hash := hashKey(key)
 	found, isWritten := v.findWrite(hash, key)
 	if !isWritten {
-		found = v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key, v.isPrefetch)
+		found = v.base.cache.getRow(v.base.files, v.active.generation, hash, key, v.isPrefetch)
 	}
 	return found.value, found.exists
 }

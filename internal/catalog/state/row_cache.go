@@ -1,10 +1,10 @@
 package state
 
 import (
+	"bytes"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sys/cpu"
 )
 
@@ -18,7 +18,6 @@ type rowCache struct {
 	generation atomic.Uint64
 	// isTableRead is indexed by prefix. The writes to other tables, such as the audit log, are not cached.
 	isTableRead [256]atomic.Bool
-	reader      pointReader
 
 	_           cpu.CacheLinePad
 	writerMutex sync.Mutex
@@ -41,7 +40,7 @@ func newCacheSegment(expectedKeyCount int) *recordTable {
 
 // getRow returns key's row at the start of the write buffer generation, which must be its row in stored. Unless
 // mayWait, it does not cache the row during another insertion, which takes up to 100 ms if it grows a segment.
-func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []byte, mayWait bool) row {
+func (c *rowCache) getRow(stored *sstableSet, generation, hash uint64, key []byte, mayWait bool) row {
 	segments := c.segments.Load()
 	segment, address := segments.findRecord(hash, key)
 	var content row
@@ -50,9 +49,11 @@ func (c *rowCache) getRow(stored pebble.Reader, generation, hash uint64, key []b
 		_, content, firstGeneration = segment.readRecord(address)
 	}
 	if address == 0 || firstGeneration > generation {
-		c.isTableRead[key[0]].CompareAndSwap(false, true)
-		content.value, content.exists = c.reader.readValue(stored, key)
-		firstGeneration = generation
+		if !c.isTableRead[key[0]].Load() {
+			c.isTableRead[key[0]].Store(true)
+		}
+		// The copy keeps the caller's key on the stack.
+		content, firstGeneration = stored.readRow(bytes.Clone(key)), generation
 	} else if segment == segments.current {
 		return content
 	}

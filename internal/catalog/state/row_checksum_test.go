@@ -27,9 +27,9 @@ func openDamagedDatabase(t *testing.T) *Database {
 	require.NoError(t, errors.Join(incrementRow(t, database, 1), incrementRow(t, database, 2)))
 	key := numbers.encodeKey(NewKey(1))
 	require.NoError(t, machine.storage.changeDirectly(func() error {
-		value, _ := getValue(machine.db, string(key))
+		value := machine.storage.latest.base.files.readRow(key).value
 		value[len(value)-1] ^= 4
-		return machine.db.Set(key, value, pebble.NoSync)
+		return errors.Join(machine.db.Set(key, value, pebble.NoSync), machine.db.Flush())
 	}))
 	return database
 }

@@ -42,6 +42,19 @@ func (f *singleFault) interceptOperation(operation errorfs.Op) error {
 	return f.failure
 }
 
+// linkGuard keeps Link from overlapping CrashClone. MemFS.Link takes its two locks in the opposite order of the other
+// methods, which deadlocks with a compaction and a CrashClone that waits.
+type linkGuard struct {
+	vfs.FS
+	fault *singleFault
+}
+
+func (g linkGuard) Link(oldName, newName string) error {
+	g.fault.mutex.Lock()
+	defer g.fault.mutex.Unlock()
+	return g.FS.Link(oldName, newName)
+}
+
 // resetCountdown returns the disk of the previous countdown, or nil if that did not reach its operation.
 func (f *singleFault) resetCountdown(count int) (crashedDisk *vfs.MemFS) {
 	f.mutex.Lock()
@@ -67,7 +80,7 @@ func TestScenario10SnapshotSurvivesAFailureAtEveryOperation(t *testing.T) {
 			fault := &singleFault{
 				disk: vfs.NewCrashableMem(), failure: failure, random: rand.New(rand.NewPCG(uint64(failure), uint64(number))),
 			}
-			target := openMachine(t, errorfs.Wrap(fault.disk, errorfs.InjectorFunc(fault.interceptOperation)))
+			target := openMachine(t, errorfs.Wrap(linkGuard{fault.disk, fault}, errorfs.InjectorFunc(fault.interceptOperation)))
 			applyEntries(t, target, 20, 10)
 			require.NoError(t, target.Sync())
 			oldState := describeState(target)

@@ -67,7 +67,7 @@ func (s *stager) writeFile(path string, rows, endKey []byte) error {
 		return err
 	}
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file),
-		options.MakeWriterOptions(0, s.machine.db.TableFormat()))
+		options.MakeWriterOptions(lastLevel, s.machine.db.TableFormat()))
 	firstKey, _, _ := cutRow(rows)
 	err = writer.DeleteRange(firstKey, endKey)
 	for len(rows) > 0 && err == nil {

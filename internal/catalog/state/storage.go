@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -12,11 +13,19 @@ import (
 // many times in one buffer reaches Pebble once.
 type storage struct {
 	db                    *pebble.DB
+	dbOptions             *pebble.Options
+	directory             string
 	bufferSize, cacheSize int
+	// closing is closed by close.
+	closing    chan struct{}
+	goroutines sync.WaitGroup
+
+	// storeMutex is held while Pebble has rows that latest.base lacks, and while that is replaced.
+	storeMutex sync.Mutex
 
 	// writerMutex is held while a batch is applied, or the active buffer is replaced. It guards the next three fields.
 	writerMutex sync.Mutex
-	// written is closed once Pebble has every frozen buffer.
+	// written is closed once every frozen buffer is durable.
 	written chan struct{}
 	// getNextBuffer returns the successor of the active buffer, which has room for expectedKeyCount.
 	getNextBuffer    func() *writeBuffer
@@ -28,27 +37,59 @@ type storage struct {
 
 // baseSnapshot is the state before a view's write buffers. Views share it until Pebble receives the next buffer.
 type baseSnapshot struct {
+	// snapshot serves scans, and files the same rows one at a time.
 	snapshot       *pebble.Snapshot
+	files          *sstableSet
 	cache          *rowCache
 	referenceCount atomic.Int64
 }
 
 func (b *baseSnapshot) release() {
 	if b.referenceCount.Add(-1) == 0 {
+		b.files.close()
 		checkStorage(b.snapshot.Close())
 	}
 }
 
-func newStorage(db *pebble.DB, bufferSize, cacheSize int) *storage {
-	s := &storage{db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{})}
+// start requires the fields that are never changed. compacted is notified after each of Pebble's compactions.
+func (s *storage) start(compacted <-chan struct{}) {
+	s.written, s.closing = make(chan struct{}), make(chan struct{})
 	close(s.written)
 	s.getNextBuffer = func() *writeBuffer { return newWriteBuffer(1, 0) }
-	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(cacheSize))}
-	return s
+	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(s.cacheSize), nil)}
+	s.goroutines.Go(func() { s.followCompactions(compacted) })
 }
 
-func (s *storage) newBase(cache *rowCache) *baseSnapshot {
+// followCompactions makes new views read the results of compactions, which also lets Pebble delete their inputs.
+func (s *storage) followCompactions(compacted <-chan struct{}) {
+	for {
+		select {
+		case <-s.closing:
+			return
+		case <-compacted:
+		}
+		s.storeMutex.Lock()
+		if !s.isClosing() {
+			s.replaceBase(s.latest.base.cache, 0)
+		}
+		s.storeMutex.Unlock()
+	}
+}
+
+func (s *storage) isClosing() bool {
+	select {
+	case <-s.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+// newBase requires that Pebble's memtables are empty. previous may be nil.
+func (s *storage) newBase(cache *rowCache, previous *sstableSet) *baseSnapshot {
+	// NewSnapshot waits until Pebble has installed the files of a compaction whose end it has reported.
 	base := &baseSnapshot{snapshot: s.db.NewSnapshot(), cache: cache}
+	base.files = newSSTableSet(s.db, s.dbOptions, s.directory, previous)
 	base.referenceCount.Store(1)
 	return base
 }
@@ -103,7 +144,13 @@ func (s *storage) limitBuffers() {
 	}
 }
 
-// drainBuffers returns a channel that is closed once Pebble has every batch that was applied before the call.
+// getWritten returns a channel that is closed once every frozen buffer is durable.
+func (s *storage) getWritten() <-chan struct{} {
+	_, allWritten := s.freezeBuffer(math.MaxInt)
+	return allWritten
+}
+
+// drainBuffers returns a channel that is closed once every batch that was applied before the call is durable.
 func (s *storage) drainBuffers() <-chan struct{} {
 	_, allWritten := s.freezeBuffer(1)
 	return allWritten
@@ -121,15 +168,27 @@ func (s *storage) storeBuffer(buffer *writeBuffer, cache *rowCache) {
 			checkStorage(batch.Delete(key, nil))
 		}
 	}
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
+	if s.isClosing() {
+		return
+	}
 	checkStorage(batch.Commit(pebble.NoSync))
 	checkStorage(batch.Close())
+	flushed, err := s.db.AsyncFlush()
+	checkStorage(err)
 	cache.addWrites(buffer, addresses)
-	s.replaceBase(cache, 1)
+	select {
+	case <-flushed:
+		s.replaceBase(cache, 1)
+	case <-s.closing: // Pebble repeats a failed flush without end.
+	}
 }
 
-// replaceBase makes new views read Pebble's current rows in place of the storedCount oldest buffers.
+// replaceBase makes new views read Pebble's current rows in place of the storedCount oldest buffers. It requires
+// storeMutex.
 func (s *storage) replaceBase(cache *rowCache, storedCount int) {
-	base := s.newBase(cache)
+	base := s.newBase(cache, s.latest.base.files)
 	s.mutex.Lock()
 	base, s.latest.base = s.latest.base, base
 	s.latest.frozen = slices.Clone(s.latest.frozen[:len(s.latest.frozen)-storedCount])
@@ -137,9 +196,11 @@ func (s *storage) replaceBase(cache *rowCache, storedCount int) {
 	base.release()
 }
 
-// changeDirectly runs change, which writes to Pebble itself, after every applied batch. No Apply may be concurrent.
+// changeDirectly runs change, which ingests files, after every applied batch. No Apply may be concurrent.
 func (s *storage) changeDirectly(change func() error) error {
 	<-s.drainBuffers()
+	s.storeMutex.Lock()
+	defer s.storeMutex.Unlock()
 	err := change()
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
@@ -147,9 +208,11 @@ func (s *storage) changeDirectly(change func() error) error {
 	return err
 }
 
-// close discards the active buffer.
+// close discards the buffers that are not durable.
 func (s *storage) close() error {
+	close(s.closing)
 	<-s.written
+	s.goroutines.Wait()
 	s.latest.base.release()
 	return s.db.Close()
 }

@@ -20,7 +20,8 @@ func TestViewsKeepTheirRevisionWhileCommandsApply(t *testing.T) {
 	}
 	for _, segmentSize := range []int{0, 1 << 10} {
 		machine, random := openMachine(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
-		machine.storage.latest.base.cache.segmentSize = segmentSize
+		machine.storage.cacheSize = 2 * segmentSize
+		require.NoError(t, machine.storage.changeDirectly(func() error { return nil }))
 		views := make(chan heldView, 16)
 		var readers sync.WaitGroup
 		for range 4 {
