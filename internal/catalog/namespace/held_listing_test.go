@@ -1,11 +1,13 @@
 package namespace
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -30,5 +32,39 @@ func TestPurgedVersionsOfASnapshotAreListedInEveryEpoch(t *testing.T) {
 		require.ElementsMatch(t, expected, listVersionIDs(alice.listPages(alice.listHeldVersions, "/q")))
 		require.Empty(t, alice.listPages(alice.listHeldVersions, "/other"))
 		alice.advanceEpochs(1, alice)
+	}
+}
+
+// The tasks run a few at a time between the pages, so versions move through every stage during a listing.
+func TestRetiredVersionsOfASnapshotAreListedInEveryEpoch(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	expected := map[uint64]string{}
+	for index := range 2*pageEntryCount + 2 {
+		path := fmt.Sprintf("/q/shot/%s/%d", []string{"replaced", "removed/a", "removed/a/b", "removed/c"}[index%4], index)
+		expected[alice.requireCommit(newCreate(path, 1)).Version] = path
+	}
+	alice.createSnapshot("/q/shot", "v1")
+	alice.requireCommit(newCreate("/q/shot/removed/a/new", 1)) // No snapshot has this version.
+	alice.requireCommit(withForce(newCreate("/q/shot/replaced/0", 2)), newRemove("/q/shot/replaced/4", false))
+	alice.requireCommit(newRemove("/q/shot/removed", true))
+	listAndRunTasks := func(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+		_, err := runTasksCommand.Propose(ctx, alice.options.Database, &catalogpb.RunTasks{RowLimit: 100})
+		require.NoError(t, err)
+		return alice.listHeldVersions(ctx, request)
+	}
+	for range 2 * purgeEpochs {
+		retained, listed := alice.listPages(alice.ListVersions, "/q"), map[uint64]string{}
+		for _, file := range retained {
+			if expected[file.Version] != "" {
+				listed[file.Version] = file.Path
+			}
+		}
+		for _, file := range alice.listPages(listAndRunTasks, "/q") {
+			listed[file.Version] = file.Path
+		}
+		require.Equal(t, expected, listed)
+		require.Empty(t, alice.listPages(alice.listHeldVersions, "/q/shot/removed/other"))
+		alice.renewLease(&protocol.RenewLeaseRequest{})
+		require.NoError(t, alice.advanceEpoch(alice.ctx, query(alice.fixture, GetEpoch)))
 	}
 }

@@ -387,8 +387,13 @@ func (m *snapshotMachine) checkState(t *rapid.T) {
 			require.True(t, snapshot.directory != file.Inode || paths[snapshot.name] == path, "snapshot of %s", path)
 		}
 	}
+	verified := listVersionIDs(slices.Concat(c.listPages(c.ListVersions, "/"), c.listPages(c.listHeldVersions, "/")))
 	for _, snapshot := range m.snapshots {
 		m.checkSnapshot(t, snapshot)
+		for path, file := range snapshot.tree {
+			require.True(t, file.Type != fileType || slices.Contains(verified, file.Version),
+				"verify omits %s of snapshot %s", path, snapshot.name)
+		}
 	}
 	if m.openSnapshot != nil {
 		m.checkSnapshot(t, m.openSnapshot)
