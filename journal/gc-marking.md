@@ -55,8 +55,8 @@ again in every cycle.
 On 1,200 servers a mark waited for machines that were cut off (many-machines.md). We reproduced it with 40 servers on a virtual
 clock, four of which drop every packet (`TestMarkDoesNotWaitForServersThatTheLeaderReportsDown`). The probe does end the stall, but a
 cycle of one shard took 18 s, against 2 to 6 s when healthy: each shard has its own breaker, and pays the timeouts again. The leader
-knows after 1.5 s which servers are down, so its routes now name them, and the same cycle takes 2 s. The probe stays for servers that
-only the worker cannot reach.
+knows after 1.5 s which servers are down, so its routes now name them, and the same cycle takes 2 s. The probe stayed for servers that
+only the worker cannot reach, until [hedged reads](full-cluster.md) replaced it.
 
 ## A replica that missed the mark
 
