@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
+	"github.com/timbrel-animation/cowstore/internal/mirror"
 )
 
 // Exit codes are part of the interface that scripts depend on.
@@ -95,7 +96,10 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	result, isKnown := failures[code]
 	unknown, isResolvable := errors.AsType[*cowstore.OutcomeUnknownError](err)
 	conflict, _ := errors.AsType[*cowstore.ConflictError](err)
+	_, isForeignChange := errors.AsType[*mirror.ConflictError](err)
 	switch {
+	case isForeignChange:
+		return failure{exitConflict, foreignChangeRemedy}
 	case isResolvable && !errors.Is(err, transfer.ErrPartialUpload):
 		return failure{
 			exitOutcomeUnknown,

@@ -89,6 +89,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newResolveCommand(app),
 		newMountCommand(app),
 		newWarmCommand(app),
+		newMirrorCommand(app),
 	)
 	addCommandSection(root, "Cluster commands:",
 		newDemoCommand(app),

@@ -40,12 +40,7 @@ func newRunCommand[Config any](
 			if err != nil {
 				return err
 			}
-			logger, stopLogging := asynclog.NewLogger(app.stderr, func(output io.Writer) slog.Handler {
-				if app.jsonOutput {
-					return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})
-				}
-				return slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})
-			})
+			logger, stopLogging := app.startLogging(level)
 			defer stopLogging()
 			slog.SetDefault(logger)
 			return run(command.Context(), configuration)
@@ -53,4 +48,14 @@ func newRunCommand[Config any](
 	}
 	command.Flags().TextVar(&level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command
+}
+
+// startLogging returns a logger that writes to stderr without blocking. stop flushes it.
+func (a *application) startLogging(level slog.Level) (_ *slog.Logger, stop func()) {
+	return asynclog.NewLogger(a.stderr, func(output io.Writer) slog.Handler {
+		if a.jsonOutput {
+			return slog.NewJSONHandler(output, &slog.HandlerOptions{Level: level})
+		}
+		return slog.NewTextHandler(output, &slog.HandlerOptions{Level: level})
+	})
 }

@@ -27,6 +27,7 @@ var methodsByCallers = map[string]string{
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
 		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
 		CreateSnapshot RemoveSnapshot ScheduleSnapshots ListSnapshots ListSnapshotSchedules OpenView DiffTrees
+		GetMirror ReadMirrorEntries ListMirrorChanges ClaimMirrorTasks
 		ReadDirectories LoadDirectories RenewMountCache GetRestrictionMark`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		SurveyVersions DeriveRanges ReservePut ReleasePut GetRelayedBlock`,

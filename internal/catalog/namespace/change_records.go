@@ -137,6 +137,7 @@ func (w *entryWriter) storeRecordAfter(lastAuditSequence uint64) {
 		record.ClockTime = clockTime
 	}
 	record.LastAuditSequence = lastAuditSequence
+	w.flagForeignChanges(record.Changes)
 	changeRecords.Put(w.tx, newRecordKey(protocol.NewChangePosition(w.tx.Revision(), w.storedRecordCount)), record)
 	w.storedRecordCount++
 	w.historyBytes += record.MetadataBytes

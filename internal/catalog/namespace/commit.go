@@ -59,6 +59,9 @@ func newCommitEditor(
 
 // executeOperations returns the entry of each operation that has succeeded.
 func (e *editor) executeOperations(request *protocol.CommitRequest, isAudited bool) ([]*protocol.FileInfo, error) {
+	if err := e.beginMirrorCommit(request.Mirror); err != nil {
+		return nil, commitError{err}
+	}
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
 	for _, operation := range request.Operations {
 		e.quotas.addOperation(e.tx, operation)
@@ -75,11 +78,16 @@ func (e *editor) executeOperations(request *protocol.CommitRequest, isAudited bo
 	return files, nil
 }
 
+// commitError is a failure that no operation has caused.
+type commitError struct{ error }
+
+func (e commitError) Unwrap() error { return e.error }
+
 // newCommitResult takes the results of executeOperations, or the error of finishCommand, after any rollback.
 func newCommitResult(
 	tx *state.Tx, request *protocol.CommitRequest, files []*protocol.FileInfo, err error,
 ) *protocol.CommitResult {
-	if errors.Is(err, errcode.QuotaExceeded) {
+	if _, isOfCommit := errors.AsType[commitError](err); isOfCommit || errors.Is(err, errcode.QuotaExceeded) {
 		return newRefusal(err)
 	}
 	if err != nil {

@@ -50,6 +50,9 @@ func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
 
 // finishCommand ends each successful use of an editor.
 func (e *editor) finishCommand() error {
+	if err := e.finishMirrorCommit(); err != nil {
+		return commitError{err}
+	}
 	e.usage.flushRows(e.tx)
 	// Exceeding the quota itself is the better explanation.
 	turnoverError := e.settleTurnover()

@@ -31,6 +31,10 @@ type entryWriter struct {
 	hasOtherThanRemovals bool
 	// hasSnapshots makes ended rows carry what their purge needs to exclude a snapshot without reading other rows.
 	hasSnapshots, hasMovedSnapshots bool
+	// mirror is nil unless the command is a mirror's commit.
+	mirror *protocol.MirrorUpdate
+	// clonedVersion is the source of the last clone, for its change.
+	clonedVersion uint64
 	// deferred is nil outside the body of a staged commit.
 	deferred *deferredWrites
 }

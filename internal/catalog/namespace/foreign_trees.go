@@ -56,6 +56,12 @@ func (c *originCache) findInode(reader state.Reader, family uint64) uint64 {
 	return inode
 }
 
+func (c *originCache) forgetFamily(family uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.inodes, family)
+}
+
 // verifyForeignTrees returns a refusal if a foreign write has a missing or malformed tree node.
 func (s *Service) verifyForeignTrees(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
 	if command.Caller.Admin || s.options.VerifyTree == nil {
@@ -118,7 +124,7 @@ func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol
 		return nil, nil
 	}
 	err = s.readLocal(func(reader state.Reader) {
-		permissions := loadCallerPermissions(reader, command.Caller)
+		permissions := addStagingGrant(loadCallerPermissions(reader, command.Caller), command.Request.Mirror.GetPath())
 		if permissions.CheckTree(writeLevel, "/") == nil {
 			return
 		}
@@ -155,6 +161,11 @@ func (s *Service) findForeignBase(
 		return nil
 	}
 	path, ok := findInodePath(reader, s.origins.findInode(reader, write.Root.Family))
+	if !ok {
+		// The cached origin is purged, so a later version is the oldest.
+		s.origins.forgetFamily(write.Root.Family)
+		path, ok = findInodePath(reader, s.origins.findInode(reader, write.Root.Family))
+	}
 	if ok && permissions.Allows(writeLevel, path) {
 		return nil
 	}

@@ -92,11 +92,24 @@ func (e *editor) logOperation(
 		for _, user := range e.coauthors {
 			e.logChange(protocol.Change_MODIFIED, target).User = user
 		}
-		e.logChange(protocol.Change_MODIFIED, target)
+		e.logChange(protocol.Change_MODIFIED, target).BaseVersion = e.findOtherBase(operation, previousVersion)
 	default:
 		change := e.logChange(protocol.Change_ADDED, target)
 		change.IsRecursive = change.Type == directoryType && operation.GetRestore() != nil
+		change.BaseVersion = e.findOtherBase(operation, previousVersion)
 	}
+}
+
+// findOtherBase returns the version from which operation has derived its content, or 0 if that is previousVersion.
+func (e *editor) findOtherBase(operation *protocol.Operation, previousVersion uint64) uint64 {
+	base := operation.GetWrite().GetBaseVersion()
+	if operation.GetClone() != nil {
+		base = e.clonedVersion
+	}
+	if base == previousVersion {
+		return 0
+	}
+	return base
 }
 
 func (e *editor) logRename(source, target *resolvedPath) {
@@ -238,6 +251,7 @@ func (e *editor) cloneFile(
 	if source.Type == directoryType {
 		return errcode.IsDirectory.Errorf("%q is a directory: clone it recursively", sourcePath)
 	}
+	e.clonedVersion = source.Version
 	return e.writeContent(target, source, 0)
 }
 

@@ -35,6 +35,11 @@ func (e *editor) changeOwnership(file *protocol.FileInfo, change *protocol.Owner
 	if change == nil || e.level < feature.Level3 {
 		return
 	}
+	if e.mirror != nil {
+		if file.Ownership = nil; change.UserId == nil && change.GroupId == nil {
+			return
+		}
+	}
 	current := cmp.Or(file.Ownership, &protocol.Ownership{})
 	file.Ownership = &protocol.Ownership{
 		UserId: cmp.Or(change.UserId, current.UserId), GroupId: cmp.Or(change.GroupId, current.GroupId),

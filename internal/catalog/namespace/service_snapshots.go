@@ -28,6 +28,7 @@ func (s *Service) registerSnapshotHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListHeldVersions, s.listHeldVersions)
 	rpc.Handle(mux, protocol.ScheduleSnapshots, s.ScheduleSnapshots)
 	rpc.Handle(mux, protocol.ListSnapshotSchedules, s.ListSnapshotSchedules)
+	s.registerMirrorHandlers(mux)
 }
 
 func checkSnapshotDuration(name string, nanoseconds int64) error {

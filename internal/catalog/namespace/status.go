@@ -50,8 +50,9 @@ func (s *Service) Statistics() Statistics {
 	}
 }
 
-// ReportStatus adds an alert to status if purging has fallen behind.
+// ReportStatus adds an alert to status if purging or a mirror has fallen behind.
 func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
+	s.reportMirrors(reader, status)
 	limit := purgeBefore.Get(reader)
 	oldestEpoch, ok := findOldestDuePurge(reader)
 	if !ok {

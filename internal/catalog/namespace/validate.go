@@ -24,7 +24,8 @@ func validateCommit(request *protocol.CommitRequest) error {
 		return errcode.InvalidArgument.Errorf("commit has no attempt")
 	}
 	if err := cmp.Or(
-		limits.Check("number of operations in one commit", len(request.Operations), limits.MaxOperationsPerCommit),
+		limits.Check("number of operations in one commit", len(request.Operations), getOperationLimit(request)),
+		validateMirrorUpdate(request.Mirror),
 		limits.Check("number of transactions in one commit",
 			len(request.AdditionalTransactions), limits.MaxTransactionsPerCommit),
 		limits.Check("size of a commit request in bytes", proto.Size(request), limits.MaxCommitSize),

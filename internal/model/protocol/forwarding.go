@@ -44,6 +44,11 @@ var (
 		RemoveSnapshot.Descriptor:        ForwardMutation,
 		ScheduleSnapshots.Descriptor:     ForwardMutation,
 
+		GetMirror.Descriptor:         ForwardIdempotent,
+		ReadMirrorEntries.Descriptor: ForwardIdempotent,
+		ListMirrorChanges.Descriptor: ForwardIdempotent,
+		ClaimMirrorTasks.Descriptor:  ForwardEssential,
+
 		Commit.Descriptor:             ForwardMutation,
 		Merge.Descriptor:              ForwardMutation,
 		CloneDirectory.Descriptor:     ForwardMutation,

@@ -27,7 +27,8 @@ type MirrorPoint struct {
 	// Absent if the source can no longer show that revision.
 	View *View `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	// Unix nanoseconds.
-	Time          int64 `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	Time          int64  `protobuf:"fixed64,2,opt,name=time,proto3" json:"time,omitempty"`
+	Revision      uint64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +73,13 @@ func (x *MirrorPoint) GetView() *View {
 func (x *MirrorPoint) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *MirrorPoint) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
 	}
 	return 0
 }
@@ -1051,10 +1059,11 @@ var File_internal_model_protocol_mirror_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_mirror_proto_rawDesc = "" +
 	"\n" +
-	"$internal/model/protocol/mirror.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"E\n" +
+	"$internal/model/protocol/mirror.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"a\n" +
 	"\vMirrorPoint\x12\"\n" +
 	"\x04view\x18\x01 \x01(\v2\x0e.cowstore.ViewR\x04view\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x10R\x04time\"\xe3\x01\n" +
+	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x04R\brevision\"\xe3\x01\n" +
 	"\x0eMirrorSnapshot\x12\x1b\n" +
 	"\tsource_id\x18\x01 \x01(\x04R\bsourceId\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +

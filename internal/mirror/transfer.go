@@ -1,0 +1,284 @@
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/mirror/familycopy"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// A task is one family, or several whose estimated sizes add up to at most maxTaskSize.
+	maxTaskSize = 8 << 20
+	// These are the estimated sizes of a patch, and the least of any content, which stands for its requests.
+	patchSize      = 256 << 10
+	minContentSize = 64 << 10
+	// maxOperationsPerStagingCommit keeps each such commit short.
+	maxOperationsPerStagingCommit = 4096
+	// uploadedBytesAttribute has a staged content's share of the bytes that were uploaded with it.
+	uploadedBytesAttribute = "uploaded_bytes"
+)
+
+// task is the contents of some families, which one worker stages.
+type task struct {
+	families [][]*fileContent
+	size     int64
+}
+
+// listTasks divides the contents that the destination lacks, largest first. Equal arguments give equal tasks.
+func listTasks(contents []*fileContent) (tasks []task) {
+	byFamily := map[block.FamilyID][]*fileContent{}
+	for _, needed := range contents {
+		if needed.existingPath == "" {
+			byFamily[needed.root.Family] = append(byFamily[needed.root.Family], needed)
+		}
+	}
+	var families []task
+	for _, family := range slices.Sorted(maps.Keys(byFamily)) {
+		members := byFamily[family]
+		slices.SortFunc(members, func(a, b *fileContent) int {
+			return cmp.Or(cmp.Compare(a.root.Pointer.ID.Transaction, b.root.Pointer.ID.Transaction),
+				cmp.Compare(a.root.Size, b.root.Size))
+		})
+		families = append(families, task{[][]*fileContent{members}, estimateSize(members)})
+	}
+	slices.SortStableFunc(families, func(a, b task) int { return cmp.Compare(b.size, a.size) })
+	for _, family := range families {
+		if last := len(tasks) - 1; last >= 0 && tasks[last].size+family.size <= maxTaskSize {
+			tasks[last] = task{append(tasks[last].families, family.families...), tasks[last].size + family.size}
+		} else {
+			tasks = append(tasks, family)
+		}
+	}
+	return tasks
+}
+
+func estimateSize(family []*fileContent) (size int64) {
+	var largestSize int64
+	for _, needed := range family {
+		if size += min(max(needed.root.Size, minContentSize), patchSize); needed.relatives == nil {
+			largestSize = max(largestSize, needed.root.Size)
+		}
+	}
+	return max(size, largestSize)
+}
+
+func describeFileError(filePath string, err error) error {
+	return fmt.Errorf("copy %q: %w", filePath, err)
+}
+
+// getContentPath returns the file of the destination that has, or will have, the content.
+func (m *Mirror) getContentPath(needed *fileContent) string {
+	root := needed.root
+	id := root.Pointer.ID
+	return cmp.Or(needed.existingPath, path.Join(m.stepPath, "contents",
+		fmt.Sprintf("%x-%x-%x-%x", uint64(root.Family), uint64(id.Transaction), id.Sequence, root.Size)))
+}
+
+// familyTransfer is the versions of a family that go to one family of the destination.
+type familyTransfer struct {
+	contents []*fileContent
+	groups   []familycopy.Group
+	// base is one of the references, or nil if the family is new.
+	base *entry
+}
+
+// stageTask stores the task's contents in the staging directory, unless they are there. remainingBytes, which starts at
+// the task's size, follows its progress.
+func (s *step) stageTask(ctx context.Context, generation uint64, current task, remainingBytes *atomic.Int64) error {
+	for {
+		transfers, isLast, err := s.prepareTransfers(ctx, current, maxOperationsPerStagingCommit)
+		if err != nil || len(transfers) == 0 {
+			return err
+		}
+		err = s.runTransfers(ctx, generation, transfers, remainingBytes)
+		// After a conflict in this generation, another worker has staged some of the contents.
+		if err == nil && isLast || err != nil && !errors.Is(err, errOperationConflict) {
+			return err
+		}
+	}
+}
+
+// prepareTransfers returns the task's contents that are not staged, up to maxCount of each family.
+func (s *step) prepareTransfers(
+	ctx context.Context, current task, maxCount int,
+) (transfers []*familyTransfer, isLast bool, _ error) {
+	var paths []string
+	for _, family := range current.families {
+		for _, needed := range family {
+			paths = append(paths, s.getContentPath(needed))
+			for _, relative := range needed.relatives {
+				paths = append(paths, relative.path)
+			}
+		}
+		for _, member := range s.contents.members[family[0].root.Family] {
+			paths = append(paths, member.path)
+		}
+	}
+	files, err := s.destinationTree.findPaths(ctx, paths)
+	isLast = true
+	for _, family := range current.families {
+		var missing []*fileContent
+		members := slices.Clone(s.contents.members[family[0].root.Family])
+		for _, needed := range family {
+			if contentPath := s.getContentPath(needed); files[contentPath] != nil {
+				members = append(members, existingFile{contentPath, needed.root})
+			} else if isLast = len(missing) < maxCount; isLast {
+				missing = append(missing, needed)
+			}
+		}
+		transfers = append(transfers, groupContents(missing, members, files)...)
+	}
+	return transfers, isLast, err
+}
+
+// groupContents compares each content with its relatives, and those without any with all members. files has the
+// destination's entries of both.
+func groupContents(contents []*fileContent, members []existingFile, files map[string]*entry) []*familyTransfer {
+	var transfers []*familyTransfer
+	addGroup := func(grouped []*fileContent, existing []existingFile) {
+		group, base := familycopy.Group{}, (*entry)(nil)
+		for _, needed := range grouped {
+			group.Roots = append(group.Roots, needed.root)
+		}
+		for _, candidate := range existing {
+			file := files[candidate.path]
+			root := decodeRoot(file)
+			// After a failback, or a restore by hand, a file can have another family or geometry than its relatives.
+			if root.BlockSize == group.Roots[0].BlockSize && root.Fanout == group.Roots[0].Fanout &&
+				(base == nil || base.Root.Family == file.Root.Family) {
+				base = cmp.Or(base, file)
+				group.References = append(group.References, familycopy.Reference{Destination: root, Source: candidate.source})
+			}
+		}
+		index := slices.IndexFunc(transfers, func(transfer *familyTransfer) bool {
+			return base == nil || transfer.base == nil || transfer.base.Root.Family == base.Root.Family
+		})
+		if index < 0 {
+			index, transfers = len(transfers), append(transfers, &familyTransfer{})
+		}
+		transfer := transfers[index]
+		transfer.contents, transfer.groups = append(transfer.contents, grouped...), append(transfer.groups, group)
+		transfer.base = cmp.Or(transfer.base, base)
+	}
+	var unrelated []*fileContent
+	for _, needed := range contents {
+		if needed.relatives == nil {
+			unrelated = append(unrelated, needed)
+		} else {
+			addGroup([]*fileContent{needed}, needed.relatives)
+		}
+	}
+	if len(unrelated) > 0 {
+		addGroup(unrelated, members)
+	}
+	return transfers
+}
+
+func (s *step) runTransfers(
+	ctx context.Context, generation uint64, transfers []*familyTransfer, remainingBytes *atomic.Int64,
+) error {
+	transaction, err := s.destination.session.Begin(ctx)
+	if err != nil {
+		return err
+	}
+	defer transaction.Abandon()
+	families, err := allocateFamilies(transaction, transfers)
+	if err != nil {
+		return err
+	}
+	upload := s.destination.blocks.NewUpload(transaction.ID, transaction.LeaseToken)
+	operations := make([][]*protocol.Operation, len(transfers))
+	copyContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var firstError error
+	var once sync.Once
+	group := sched.NewGroup(s.scheduler, 0)
+	for index, transfer := range transfers {
+		group.Go(func() (err error) {
+			operations[index], err = s.copyFamily(copyContext, upload, families[index], transfer, remainingBytes)
+			if err != nil {
+				once.Do(func() { firstError = describeFileError(transfer.contents[0].path, err) })
+				cancel()
+			}
+			return err
+		})
+	}
+	if group.Wait() != nil {
+		return firstError
+	}
+	if err := upload.ConfirmRoutes(ctx); err != nil {
+		return err
+	}
+	update := &protocol.MirrorUpdate{Generation: generation}
+	return s.commitTransaction(ctx, transaction, slices.Concat(operations...), update)
+}
+
+func allocateFamilies(transaction *session.Transaction, transfers []*familyTransfer) ([]block.FamilyID, error) {
+	families := make([]block.FamilyID, len(transfers))
+	for index, transfer := range transfers {
+		var err error
+		if families[index] = block.FamilyID(transfer.base.GetRoot().GetFamily()); transfer.base == nil {
+			if families[index], err = transaction.AllocateFamily(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return families, nil
+}
+
+// copyFamily returns the operations that stage the transfer's contents.
+func (s *step) copyFamily(
+	ctx context.Context, upload *blockio.Upload, family block.FamilyID, transfer *familyTransfer,
+	remainingBytes *atomic.Int64,
+) (operations []*protocol.Operation, _ error) {
+	plan, err := s.copier.PlanCopy(ctx, transfer.groups)
+	if err != nil {
+		return nil, err
+	}
+	byteCount := plan.CountBytes()
+	remainingBytes.Add(max(byteCount, minContentSize) - estimateSize(transfer.contents))
+	copies, err := plan.Copy(ctx, upload, family, func(count int64) { remainingBytes.Add(-count) })
+	attributes := &protocol.AttributeChanges{SetExtendedAttributes: []*protocol.ExtendedAttribute{{
+		Name: uploadedBytesAttribute, Value: strconv.AppendInt(nil, byteCount/int64(len(transfer.contents)), 10),
+	}}}
+	for _, needed := range transfer.contents {
+		operations = append(operations, &protocol.Operation{
+			Path: s.getContentPath(needed), Attributes: attributes,
+			Kind: &protocol.Operation_Write{Write: newWrite(copies[needed.root].Encode(), transfer.base)},
+		})
+	}
+	return operations, err
+}
+
+// newWrite takes a base that may be nil.
+func newWrite(root *protocol.Root, base *entry) *protocol.WriteFile {
+	if base == nil {
+		return &protocol.WriteFile{Root: root}
+	}
+	return &protocol.WriteFile{Root: root, BaseVersion: base.Version, BaseChecksum: base.Root.ComputeChecksum()}
+}
+
+// findUploadedBytes returns nil unless file is a staged content.
+func (m *Mirror) findUploadedBytes(file *entry) *uint64 {
+	if attributes := file.ExtendedAttributes; len(attributes) == 1 && limits.ContainsPath(m.stepPath, file.Path) {
+		if count, err := strconv.ParseUint(string(attributes[0].Value), 10, 64); err == nil {
+			return &count
+		}
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package mirror
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// claimInterval is the longest time between two of a worker's heartbeats.
+const claimInterval = 200 * time.Millisecond
+
+// stepWorker runs the tasks that the destination's catalog grants it, and publishes the step if it is the last.
+type stepWorker struct {
+	*step
+	state   *protocol.MirrorState
+	group   *sched.Group
+	changed sched.Signal
+
+	mutex sync.Mutex
+	// running has the bytes that each task has yet to send.
+	running     map[uint32]*atomic.Int64
+	finished    []uint32
+	isPublished bool
+	failure     error
+}
+
+// runTasks returns nil once this worker has published the step.
+func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState) error {
+	w := &stepWorker{
+		step: s, state: state, group: sched.NewGroup(s.scheduler, 0), changed: sched.NewSignal(),
+		running: map[uint32]*atomic.Int64{},
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	err := w.claimTasks(ctx)
+	cancel()
+	_ = w.group.Wait() // Each task has stored its error.
+	if s.pendingBytes.Store(0); w.isPublished {
+		return nil
+	}
+	return err
+}
+
+func (w *stepWorker) claimTasks(ctx context.Context) error {
+	var nextTask uint32
+	isPublishing := false
+	for {
+		request, isOver, err := w.newClaimRequest(nextTask)
+		if isOver {
+			return err
+		}
+		claim, err := catalogclient.Call(ctx, w.destination.catalog, protocol.ClaimMirrorTasks, request)
+		switch {
+		case err != nil:
+			return err
+		case isPublishing: // The publisher's own commits change the generation.
+		case claim.Generation != w.state.Generation:
+			return errSuperseded
+		case claim.IsCoordinator:
+			isPublishing = true
+			w.startTask(func() error { return (&publisher{step: w.step, state: w.state}).publishStep(ctx) },
+				func() { w.isPublished = true })
+		}
+		for _, index := range claim.Tasks {
+			w.startStaging(ctx, index)
+		}
+		nextTask = claim.NextTask
+		if w.scheduler.Wait(ctx, w.changed, claimInterval); ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+}
+
+// newClaimRequest asks for as many tasks from nextTask on as keep the buffer full, so that other workers get the rest.
+func (w *stepWorker) newClaimRequest(nextTask uint32) (_ *protocol.ClaimMirrorTasksRequest, isOver bool, _ error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	request := &protocol.ClaimMirrorTasksRequest{
+		Path: w.options.Path, Phase: w.phase, Worker: w.workerID, TaskCount: uint32(len(w.tasks)),
+		RunningTasks: slices.Sorted(maps.Keys(w.running)), FinishedTasks: w.finished,
+	}
+	w.finished = nil
+	var claimedBytes int64
+	for _, remaining := range w.running {
+		claimedBytes += max(remaining.Load(), minContentSize)
+	}
+	w.pendingBytes.Store(claimedBytes)
+	for index := int(nextTask); claimedBytes < w.options.BufferSize; index++ {
+		if request.RequestedCount++; index >= len(w.tasks) {
+			break
+		}
+		claimedBytes += w.tasks[index].size
+	}
+	return request, w.isPublished || w.failure != nil, w.failure
+}
+
+func (w *stepWorker) startStaging(ctx context.Context, index uint32) {
+	// Another worker may have planned more tasks, with a snapshot that is removed now.
+	var claimed task
+	if int(index) < len(w.tasks) {
+		claimed = w.tasks[index]
+	}
+	remainingBytes := new(atomic.Int64)
+	remainingBytes.Store(claimed.size)
+	w.mutex.Lock()
+	w.running[index] = remainingBytes
+	w.mutex.Unlock()
+	w.startTask(func() error { return w.stageTask(ctx, w.state.Generation, claimed, remainingBytes) }, func() {
+		delete(w.running, index)
+		w.finished = append(w.finished, index)
+	})
+}
+
+// startTask calls recordSuccess with the mutex held.
+func (w *stepWorker) startTask(run func() error, recordSuccess func()) {
+	w.group.Go(func() error {
+		err := run()
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if err == nil {
+			recordSuccess()
+		} else if w.failure == nil {
+			w.failure = err
+		}
+		w.changed.Notify()
+		return err
+	})
+}
