@@ -96,6 +96,8 @@ func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error
 	switch {
 	case len(t.operations) == 0:
 		return CommitResult{}, nil
+	case len(t.operations) == 1 && t.operations[0].file.isSerializable():
+		return t.commitSerially(ctx, t.operations[0].file)
 	case mergeIndex < 0:
 		return t.commitStrict(ctx, kindRebase)
 	case len(t.operations) == 1:
@@ -117,7 +119,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	}
 	if len(t.lease.UnlockedNames) > 0 && t.lease.Level < feature.Level3 {
 		// The leader may ignore that condition of a merge request.
-		return t.commitStalePatch(ctx, file)
+		return t.commitInTurn(ctx, file)
 	}
 	if t.hasAdditionalUploads && file.options.allowsGrowth && file.writer.IsMovableAppend(ctx) {
 		if err := file.copyToMainUpload(ctx); err != nil {
@@ -125,27 +127,33 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		}
 	}
 	if t.hasAdditionalUploads {
-		return t.commitStalePatch(ctx, file)
+		return t.commitInTurn(ctx, file)
 	}
 	patch, err := file.writer.FlushPatch(ctx)
 	if err != nil {
 		return CommitResult{}, file.describeFlushError(ctx, err)
 	}
 	if proto.Size(patch) > maxMergeRequestSize {
-		return t.commitStalePatch(ctx, file)
+		return t.commitInTurn(ctx, file)
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
+	result, err := t.submitPatch(ctx, file, patch)
+	if errors.Is(result.GetRefusal().Decode(), errcode.StalePatch) {
+		return t.commitInTurn(ctx, file)
+	}
+	return decodeOutcome(t.ID(), file.options.path, result, err)
+}
+
+func (t *Transaction) submitPatch(
+	ctx context.Context, file *File, patch *protocol.MergeRequest,
+) (*protocol.CommitResult, error) {
 	patch.UploadedBytes = file.writer.GetUploadedBytes()
-	result, err := t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+	return t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt, request.AdditionalTransactions = request.Attempt, nil
 		patch.Path, patch.UnlockedNames = file.options.path, request.UnlockedNames
 		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
 	})
-	if errors.Is(result.GetRefusal().Decode(), errcode.StalePatch) {
-		return t.commitStalePatch(ctx, file)
-	}
-	return decodeOutcome(t.ID(), file.options.path, result, err)
 }
 
 // copyToMainUpload writes the patch again under the transaction's own ID, so that the combiner can take it.
@@ -167,13 +175,13 @@ func (f *File) copyToMainUpload(ctx context.Context) error {
 	return nil
 }
 
-// commitStalePatch merges on the client what the combiner cannot, because it compares no content and copies no slice.
-func (t *Transaction) commitStalePatch(ctx context.Context, file *File) (CommitResult, error) {
+// commitInTurn rebases on the client what the combiner cannot, because it compares no content and copies no slice.
+func (t *Transaction) commitInTurn(ctx context.Context, file *File) (CommitResult, error) {
 	switch isRebased, err := file.rebase(ctx); {
 	case err != nil:
 		return CommitResult{}, err
 	case isRebased:
-		return t.commitStrict(ctx, kindMerge)
+		return t.commitStrict(ctx, kindMerge|kindRebase)
 	}
 	return t.commitStrict(ctx, kindNone)
 }

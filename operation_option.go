@@ -78,7 +78,7 @@ func MergeAppends() OperationOption {
 
 // Rebase makes Commit retry an edit that lost to a concurrent commit, under the same condition as Merge. Commit waits
 // for its turn among the file's other writers and reapplies the edit to the current version, reusing the uploaded
-// data. It is slower than Merge under contention, but works in a transaction with several operations.
+// data. Unlike Merge, it gives each edit a version of its own, and works in a transaction with several operations.
 func Rebase() OperationOption { return OperationOption{name: "Rebase", kind: kindRebase} }
 
 // KeepOpen makes Commit open the file's new version, which File.Committed then returns. Unlike a later OpenVersion,

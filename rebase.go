@@ -65,10 +65,19 @@ func (t *Transaction) WaitForTurn(ctx context.Context, path string) error {
 	})
 }
 
+func (t *Transaction) releaseCommitPermit() {
+	if permit := t.turns.commitPermit; permit != nil {
+		permit.Release()
+		t.turns.commitPermit = nil
+	}
+}
+
+func (t *Transaction) getPollInterval() time.Duration { return t.client.options.timeout / 3 }
+
 func (t *Transaction) newTurnRequest(path string, additionalPaths []string) *protocol.WaitForTurnRequest {
 	return &protocol.WaitForTurnRequest{
 		Path: path, Transaction: uint64(t.ID()), AdditionalPaths: additionalPaths,
-		PollInterval: int64(t.client.options.timeout / 3),
+		PollInterval: int64(t.getPollInterval()),
 	}
 }
 
@@ -161,10 +170,7 @@ func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, err
 func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []string) (bool, error) {
 	t := f.transaction
 	request := t.newTurnRequest(f.options.path, additionalPaths)
-	if permit := t.turns.commitPermit; permit != nil {
-		permit.Release()
-		t.turns.commitPermit = nil
-	}
+	t.releaseCommitPermit()
 	request.BlockIndexes = f.writer.ListWrittenLeaves(ctx)
 	var preview *previewRebase
 	defer func() { preview.discard() }()

@@ -43,7 +43,7 @@ func commitInTurns(t *testing.T, writerCount int, failsOddWriters bool) (elapsed
 		var transactions []*cowstore.Transaction
 		for index := range writerCount {
 			writer := cluster.Dial(t)
-			transaction, file := writer.BeginEdit("/hot", index, patchA, cowstore.Rebase())
+			transaction, file := writer.BeginEdit("/hot", index, patchA, cowstore.Rebase(), rebaseInTurn)
 			require.NoError(t, file.Flush())
 			if failsOddWriters && index%2 == 1 {
 				require.NoError(t, transaction.Remove("/absent"))

@@ -18,6 +18,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
+// rebaseInTurn makes the client rebase an edit itself, because the combiner sets no attribute.
+var rebaseInTurn = cowstore.WithMode(0o644)
+
 func delayUploads(client *clienttest.Client, delay time.Duration) {
 	client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
 		response, err := deliver()
@@ -37,7 +40,7 @@ func commitBesideWriters(
 		transaction, other := client.MustBegin(), cluster.Dial(t)
 		for index := range fileCount {
 			info := client.PutFile(fmt.Sprint("/layer", index), original)
-			file, err := transaction.Edit(t.Context(), info.Path, cowstore.Rebase())
+			file, err := transaction.Edit(t.Context(), info.Path, cowstore.Rebase(), rebaseInTurn)
 			require.NoError(t, err)
 			require.NoError(t, getError(file.Write(patchA)))
 			writers.Go(func() {
@@ -116,7 +119,7 @@ func TestRebaseLongerThanTheLongestTurnDoesNotStarve(t *testing.T) {
 		const leafCount, leafSize = 1000, tree.MaxFanout * blockSize
 		other := cluster.Dial(t)
 		other.CommitEdit("/a", (leafCount+1)*tree.MaxFanout, patchA)
-		transaction, file := client.BeginEdit("/a", 0, patchA, cowstore.Rebase())
+		transaction, file := client.BeginEdit("/a", 0, patchA, cowstore.Rebase(), rebaseInTurn)
 		for leaf := range int64(leafCount) {
 			require.NoError(t, getError(file.WriteAt([]byte("x"), (leaf+1)*leafSize)))
 		}
@@ -181,7 +184,7 @@ func TestTurnsAfterTheFirstReadNoTreeNode(t *testing.T) {
 		var transactions []*cowstore.Transaction
 		for index := range writerCount {
 			writer, patch, blockIndex := cluster.Dial(t), clienttest.GenerateBlocks(byte(2+index), 1), index*blocksPerLeaf/2
-			transaction, file := writer.BeginEdit("/hot", blockIndex, patch, cowstore.Rebase())
+			transaction, file := writer.BeginEdit("/hot", blockIndex, patch, cowstore.Rebase(), rebaseInTurn)
 			require.NoError(t, file.Flush())
 			copy(expected[blockIndex*len(patch):], patch)
 			writers, transactions = append(writers, writer), append(transactions, transaction)
@@ -208,7 +211,7 @@ func TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient(t *testing.T)
 		for index := range writerCount {
 			writers.Go(func() {
 				for seed := range byte(4) {
-					client.CommitEdit("/hot", index, clienttest.GenerateBlocks(1+seed, 1), cowstore.Rebase())
+					client.CommitEdit("/hot", index, clienttest.GenerateBlocks(1+seed, 1), cowstore.Rebase(), rebaseInTurn)
 				}
 			})
 		}

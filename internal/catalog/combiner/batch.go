@@ -2,6 +2,7 @@ package combiner
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,7 +20,8 @@ import (
 // batch is one attempt to decide some patches of a file with one log entry.
 type batch struct {
 	*leader
-	path string
+	path  string
+	folds *foldHistory
 	// current is the version that the patches are folded onto, or nil if the path does not exist.
 	current *session.Pin
 	// folded and refused are the patches of the log entry.
@@ -32,8 +34,8 @@ type batch struct {
 }
 
 // processBatch answers the patches that it can decide, and returns the others.
-func (l *leader) processBatch(path string, patches []*patch) []*patch {
-	b := &batch{leader: l, path: path}
+func (l *leader) processBatch(path string, patches []*patch, folds *foldHistory) []*patch {
+	b := &batch{leader: l, path: path, folds: folds}
 	defer b.releaseResources()
 	err := b.prepareEntry(patches)
 	defer l.proposals.addProposal()()
@@ -49,7 +51,7 @@ func (l *leader) processBatch(path string, patches []*patch) []*patch {
 // prepareEntry sorts patches into folded and refused, and uploads the new tree nodes.
 func (b *batch) prepareEntry(patches []*patch) (err error) {
 	b.current, err = b.session.OpenVersion(b.ctx, func() (*protocol.LookupResponse, error) {
-		return b.options.Catalog.Lookup(b.ctx, &protocol.LookupRequest{Path: b.path})
+		return b.options.Catalog.Lookup(b.newLookupContext(patches), &protocol.LookupRequest{Path: b.path})
 	})
 	if err != nil && !isPathFailure(err) {
 		return err
@@ -63,6 +65,23 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	}
 	// A refusal that the end of the term caused must not be logged.
 	return b.ctx.Err()
+}
+
+// newLookupContext omits the read barrier if this replica has the lease and the base of each patch. It has then applied
+// every acknowledged commit or no longer leads, and every other decision of the batch is logged in this term.
+func (b *batch) newLookupContext(patches []*patch) context.Context {
+	isCurrent := false
+	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
+		isCurrent = !slices.ContainsFunc(patches, func(next *patch) bool {
+			return namespace.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt).Err != nil ||
+				namespace.GetVersionRoot(reader, next.request.BaseVersion) == nil
+		})
+		return nil
+	})
+	if isCurrent {
+		return state.SkipReadBarrier(b.ctx)
+	}
+	return b.ctx
 }
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
@@ -110,7 +129,7 @@ func (b *batch) foldPatches(patches []*patch, inputs []*protocol.FoldRequest_Pat
 		return err
 	}
 	for index, outcome := range response.Outcomes {
-		patches[index].appendShift = outcome.AppendShift
+		patches[index].appendShift, patches[index].root = outcome.AppendShift, outcome.Root
 		if outcome.IsFolded {
 			b.folded = append(b.folded, patches[index])
 		} else if outcome.Refusal != nil {
@@ -164,6 +183,7 @@ func (b *batch) proposeEntry() {
 			User:        next.sender.GetPrincipal(),
 			Refusal:     next.refusal,
 			AppendShift: next.appendShift,
+			IsSerial:    next.isSerial(),
 		}
 	}
 	result, outcomes, err := b.commitPatches(encoded)
@@ -191,35 +211,42 @@ func (b *batch) commitPatches(
 	if len(b.folded) == 0 {
 		return b.options.Catalog.CommitPatches(b.ctx, nil, patches)
 	}
-	version := b.current.File.Version
 	result, err = b.transaction.SubmitAttempt(
 		func(commit *protocol.CommitRequest) (result *protocol.CommitResult, err error) {
-			commit.Operations = []*protocol.Operation{{
-				Path:         b.path,
-				Precondition: &protocol.Precondition{Version: version},
-				Kind: &protocol.Operation_Write{
-					Write: &protocol.WriteFile{
-						Root: b.root, BaseVersion: version, IsContended: b.isContended,
-						BaseChecksum: b.current.File.Root.ComputeChecksum(), UploadedBytes: b.sumUploadedBytes(),
-					},
-				},
-			}}
+			commit.Operations = b.listWrites()
 			result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
 			return result, err
 		})
 	return result, outcomes, err
 }
 
-// sumUploadedBytes returns nil below feature level 3.
-func (b *batch) sumUploadedBytes() *uint64 {
-	if b.options.Database.GetLocalLevel() < feature.Level3 {
-		return nil
+// listWrites returns one operation for all folded patches, or one for each if they are serial.
+func (b *batch) listWrites() (operations []*protocol.Operation) {
+	// The catalog replaces the version of each later write with the result of the previous one.
+	version, base := b.current.File.Version, b.current.File.Root
+	appendWrite := func(root *protocol.Root, patches ...*patch) {
+		write := &protocol.WriteFile{
+			Root: root, BaseVersion: version, BaseChecksum: base.ComputeChecksum(), IsContended: b.isContended,
+		}
+		if b.options.Database.GetLocalLevel() >= feature.Level3 {
+			write.UploadedBytes = new(uint64)
+			for _, folded := range patches {
+				*write.UploadedBytes += min(folded.request.UploadedBytes, root.Size)
+			}
+		}
+		operations, base = append(operations, &protocol.Operation{
+			Path: b.path, Precondition: &protocol.Precondition{Version: version},
+			Kind: &protocol.Operation_Write{Write: write},
+		}), root
 	}
-	var sum uint64
+	if !b.folded[0].isSerial() {
+		appendWrite(b.root, b.folded...)
+		return operations
+	}
 	for _, folded := range b.folded {
-		sum += min(folded.request.UploadedBytes, b.root.Size)
+		appendWrite(folded.root, folded)
 	}
-	return &sum
+	return operations
 }
 
 func (b *batch) releaseResources() {

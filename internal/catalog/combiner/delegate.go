@@ -1,15 +1,13 @@
 package combiner
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -25,8 +23,6 @@ const (
 	suspensionDuration = 10 * time.Second
 )
 
-var errNewIncarnation = errors.New("the follower has a new incarnation")
-
 // delegator chooses who works on a tree.
 type delegator struct {
 	options *Options
@@ -39,106 +35,90 @@ type delegator struct {
 	localDuration  time.Duration
 }
 
-// delegateWork calls runRemotely with a follower's address, and runLocally if there is none or that fails.
-func (d *delegator) delegateWork(
-	ctx context.Context, family uint64, runRemotely func(context.Context, string) error, runLocally func() error,
-) error {
-	scheduler := d.options.Scheduler
-	if address, timeout := d.selectFollower(family); address != "" {
-		remoteContext, cancel := scheduler.WithTimeout(ctx, timeout)
-		err := runRemotely(remoteContext, address)
-		cancel()
-		if err == nil || ctx.Err() != nil {
-			return ctx.Err()
-		}
-		d.options.Logger.Debug("a follower failed to work on a tree", "address", address, "error", err)
-		d.mutex.Lock()
-		d.suspensionEnds[address] = scheduler.Now() + suspensionDuration
-		d.mutex.Unlock()
-	}
-	start := scheduler.Now()
-	err := runLocally()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.localDuration = scheduler.Now() - start
-	return err
+// delegatedWork may run on two followers at once.
+type delegatedWork[Result any] struct {
+	family uint64
+	// hedgeDelay is the time after which a second follower starts too, or sched.NoTimeout.
+	hedgeDelay  time.Duration
+	runRemotely func(ctx context.Context, address string) (Result, error)
+	runLocally  func() (Result, error)
+	// discard takes a successful result that has come second. It may be nil without a hedgeDelay.
+	discard func(Result)
 }
 
-// selectFollower keeps a family on one follower, whose cache has its nodes. The address is empty if there is none.
-func (d *delegator) selectFollower(family uint64) (address string, timeout time.Duration) {
+// delegateWork returns the first success of a follower. If there is none, it does the work locally.
+func delegateWork[Result any](ctx context.Context, d *delegator, work delegatedWork[Result]) (Result, error) {
+	if result := runOnFollowers(ctx, d, work); result != nil {
+		return *result, nil
+	}
+	if ctx.Err() != nil {
+		return *new(Result), ctx.Err()
+	}
+	start := d.options.Scheduler.Now()
+	result, err := work.runLocally()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.localDuration = d.options.Scheduler.Now() - start
+	return result, err
+}
+
+// runOnFollowers returns nil if each follower that it has tried has failed.
+func runOnFollowers[Result any](ctx context.Context, d *delegator, work delegatedWork[Result]) *Result {
+	scheduler := d.options.Scheduler
+	addresses, timeout := d.selectFollowers(work.family)
+	if len(addresses) == 0 {
+		return nil
+	}
+	racing, endRace := context.WithCancel(ctx)
+	defer endRace()
+	var first atomic.Pointer[Result]
+	ended := make(chan struct{}, 2)
+	startOnFollower := func(address string) {
+		scheduler.Go(func() {
+			defer func() { ended <- struct{}{} }()
+			remoteContext, cancel := scheduler.WithTimeout(racing, timeout)
+			defer cancel()
+			if result, err := work.runRemotely(remoteContext, address); err == nil && !first.CompareAndSwap(nil, &result) {
+				work.discard(result)
+			} else if err != nil && racing.Err() == nil {
+				d.suspendFollower(address, err)
+			}
+		})
+	}
+	startOnFollower(addresses[0])
+	if scheduler.Wait(context.Background(), ended, work.hedgeDelay) {
+		return first.Load()
+	}
+	runningCount := min(len(addresses), 2)
+	if runningCount > 1 {
+		startOnFollower(addresses[1])
+	}
+	for ; runningCount > 0 && first.Load() == nil; runningCount-- {
+		scheduler.Wait(context.Background(), ended, sched.NoTimeout)
+	}
+	return first.Load()
+}
+
+func (d *delegator) suspendFollower(address string, cause error) {
+	d.options.Logger.Debug("a follower failed to work on a tree", "address", address, "error", cause)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.suspensionEnds[address] = d.options.Scheduler.Now() + suspensionDuration
+}
+
+// selectFollowers keeps a family on the same first follower, whose cache has its nodes.
+func (d *delegator) selectFollowers(family uint64) (addresses []string, timeout time.Duration) {
 	var status protocol.ClusterStatus
 	d.options.ReportReplicas(&status)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	followers := slices.DeleteFunc(status.Nodes, func(replica *protocol.NodeStatus) bool {
+	for _, replica := range status.Nodes {
 		end, wasSuspended := d.suspensionEnds[replica.Address]
-		return !replica.Up || replica.Name == d.options.Identity.Name || wasSuspended && d.options.Scheduler.Now() < end
-	})
-	if len(followers) == 0 {
-		return "", 0
-	}
-	index := (family + uint64(block.TransactionID(family).Lease())) % uint64(len(followers))
-	return followers[index].Address, minimumFollowerTimeout + min(slownessFactor*d.localDuration, requestTimeout)
-}
-
-// runFold begins the batch's transaction, and uploads the folded tree in it.
-func (b *batch) runFold(request *protocol.FoldRequest) (response *protocol.FoldResponse, err error) {
-	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
-		return nil, err
-	}
-	err = b.delegator.delegateWork(b.ctx, request.Current.GetFamily(),
-		func(ctx context.Context, address string) (err error) {
-			if response, err = b.foldRemotely(ctx, address, request); errors.Is(err, errNewIncarnation) {
-				response, err = b.foldRemotely(ctx, address, request)
-			}
-			return err
-		}, func() (err error) {
-			if err = b.assignTransaction(request); err == nil {
-				response = b.worker.foldPatches(b.ctx, request)
-			}
-			return err
-		})
-	return response, err
-}
-
-func (b *batch) foldRemotely(
-	ctx context.Context, address string, request *protocol.FoldRequest,
-) (*protocol.FoldResponse, error) {
-	if err := b.assignTransaction(request); err != nil {
-		return nil, err
-	}
-	incarnation, _ := b.delegator.incarnations.Load(address)
-	request.Incarnation, _ = incarnation.(uint64)
-	response, err := protocol.FoldPatches.Call(ctx, b.options.Caller, address, request)
-	if err == nil && response.Incarnation != request.Incarnation {
-		b.delegator.incarnations.Store(address, response.Incarnation)
-		return nil, errNewIncarnation
-	}
-	return response, cmp.Or(err, findWorkerFailure(response))
-}
-
-// assignTransaction gives request a transaction that no follower has seen. Whatever the answer to an earlier send, a
-// duplicate of it may have used block IDs.
-func (b *batch) assignTransaction(request *protocol.FoldRequest) error {
-	if request.Transaction != 0 {
-		next, err := b.session.Begin(b.ctx)
-		if err != nil {
-			return err
-		}
-		b.transaction.Abandon()
-		b.transaction = next
-	}
-	request.Transaction = uint64(b.transaction.ID)
-	return nil
-}
-
-// findWorkerFailure returns an error in response that another replica might not have had.
-func findWorkerFailure(response *protocol.FoldResponse) error {
-	for _, outcome := range response.GetOutcomes() {
-		if err := outcome.Refusal.Decode(); err != nil && !content.IsMismatch(err) &&
-			!errors.Is(err, errcode.InvalidArgument) {
-			return err
+		if replica.Up && replica.Name != d.options.Identity.Name && (!wasSuspended || d.options.Scheduler.Now() >= end) {
+			addresses = append(addresses, replica.Address)
 		}
 	}
-	return response.GetUploadError().Decode()
+	index := (family + uint64(block.TransactionID(family).Lease())) % uint64(max(len(addresses), 1))
+	return slices.Concat(addresses[index:], addresses[:index]),
+		minimumFollowerTimeout + min(slownessFactor*d.localDuration, requestTimeout)
 }

@@ -22,10 +22,23 @@ import (
 
 const followerName = "follower"
 
-type logWithFollower struct{ catalogserver.Log }
+type logWithFollowers struct {
+	catalogserver.Log
+	names []string
+}
 
-func (logWithFollower) ReportStatus(status *protocol.ClusterStatus) {
-	status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: followerName, Address: followerName, Up: true})
+func (l logWithFollowers) ReportStatus(status *protocol.ClusterStatus) {
+	for _, name := range l.names {
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: name, Address: name, Up: true})
+	}
+}
+
+func newClusterWithFollowers(t *testing.T, names ...string) *clienttest.Cluster {
+	cluster := clienttest.NewCluster(func(options *catalogserver.Options) {
+		options.Log = logWithFollowers{options.Log, names}
+	})
+	t.Cleanup(cluster.Close)
+	return cluster
 }
 
 // runWithFollower is runCombiner for a leader with one follower, whose requests pass through followerLink.
@@ -33,10 +46,9 @@ func runWithFollower(
 	t *testing.T, test func(t *testing.T, _ *clienttest.Cluster, _ *clienttest.Client, followerLink *clienttest.Link),
 ) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := clienttest.NewCluster(func(options *catalogserver.Options) { options.Log = logWithFollower{options.Log} })
-		t.Cleanup(cluster.Close)
+		cluster := newClusterWithFollowers(t, followerName)
 		link := cluster.NewLink(followerName)
-		startFollower(t, cluster, link)
+		startFollower(t, cluster, followerName, link)
 		client := cluster.Dial(t)
 		client.PutFile("/a", original)
 		synctest.Wait()
@@ -45,14 +57,14 @@ func runWithFollower(
 }
 
 // startFollower replaces any earlier follower, as a restart does.
-func startFollower(t *testing.T, cluster *clienttest.Cluster, link *clienttest.Link) {
+func startFollower(t *testing.T, cluster *clienttest.Cluster, name string, link *clienttest.Link) {
 	follower := combiner.NewService(combiner.Options{
-		Scheduler: cluster.Scheduler, Identity: rpc.Peer{Name: followerName}, TokenKey: blocklayer.TokenKey,
+		Scheduler: cluster.Scheduler, Identity: rpc.Peer{Name: name}, TokenKey: blocklayer.TokenKey,
 		Caller: link, CatalogClient: cluster.NewCatalogClient(link, time.Minute),
 	})
 	mux := new(rpc.Mux)
 	follower.RegisterHandlers(mux)
-	cluster.Network.Attach(followerName, mux)
+	cluster.Network.Attach(name, mux)
 	t.Cleanup(blocklayer.StartTask(follower.RunFollower))
 }
 
@@ -99,6 +111,39 @@ func TestLeaderFoldsOnlyWhileItsFollowerFails(t *testing.T) {
 	}
 }
 
+func TestSecondFollowerRepeatsASlowFold(t *testing.T) {
+	const foldDuration, batchCount = 30 * time.Millisecond, 4
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newClusterWithFollowers(t, "first", "second")
+		for _, name := range []string{"first", "second"} {
+			startFollower(t, cluster, name, cluster.NewLink(name))
+		}
+		client := cluster.Dial(t)
+		client.PutFile("/a", original)
+		mergeBlock(t, client, 0, patchB)
+		var foldCount atomic.Int32
+		cluster.CombinerLink.SetInterceptor(protocol.FoldPatches.Descriptor,
+			func(deliver clienttest.Deliver) (rpc.Message, error) {
+				if time.Sleep(foldDuration); foldCount.Add(1) == batchCount {
+					time.Sleep(250 * time.Millisecond)
+				}
+				return deliver()
+			})
+		var waitForLast func() error
+		for blockIndex := range batchCount {
+			_, waitForLast = startMerge(t, client, "/a", blockIndex, patchA)
+			time.Sleep(foldDuration - time.Millisecond)
+		}
+		startTime := time.Now()
+		require.NoError(t, waitForLast())
+		// The hedge starts after two folds' time, and its follower first answers with its incarnation.
+		require.Less(t, time.Since(startTime), 4*foldDuration, "virtual time")
+		time.Sleep(time.Second)
+		cluster.CollectGarbage(t)
+		cluster.Dial(t).RequireContent("/a", patchA, patchA, patchA, patchA, original[batchCount*blockSize:])
+	})
+}
+
 func TestFollowerVerifiesTreesAndLeaderConfirmsAFailure(t *testing.T) {
 	runWithFollower(t, func(t *testing.T, c *clienttest.Cluster, client *clienttest.Client, follower *clienttest.Link) {
 		lookupRoot := func() *protocol.Root {
@@ -132,7 +177,7 @@ func TestDuplicatedFoldRequestUploadsNothingEvenAfterARestart(t *testing.T) {
 			follower.TakeCallCounts()
 			_, err = deliver()
 			assert.ErrorIs(t, err, errcode.Aborted)
-			startFollower(t, c, follower)
+			startFollower(t, c, followerName, follower)
 			synctest.Wait()
 			response, err := deliver()
 			assert.Zero(t, countBlockRequests(follower))

@@ -144,11 +144,17 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 	if err != nil {
 		return nil, err
 	}
-	queued := &patch{request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{})}
+	queued := &patch{
+		request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{}),
+		arrivalTime: s.options.Scheduler.Now() - time.Duration(max(request.Serial.GetEarlierWait(), 0)),
+	}
+	if err := s.validateSerialPatch(ctx, request); err != nil {
+		return nil, err
+	}
 	if err := s.gateNames(ctx, queued); err != nil {
 		return nil, err
 	}
-	wasIdle, err := term.queues.addPatch(path, queued)
+	wasIdle, batchCount, err := term.queues.addPatch(path, queued)
 	if err != nil {
 		queued.setOutcome(namespace.Outcome{Err: err})
 		return nil, err
@@ -158,6 +164,9 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 	} else {
 		// The patch joins a batch, so the patches of a busy file leave the admission queue to those of other files.
 		flow.GetTicket(ctx).Suspend()
+	}
+	if queued.isSerial() {
+		term.pollSerialPatch(ctx, path, queued, batchCount)
 	}
 	if !s.options.Scheduler.Wait(ctx, queued.answered, sched.NoTimeout) {
 		return nil, errcode.OutcomeUnknown.Errorf("the request ended while its patch for %q was queued", path)
@@ -182,9 +191,10 @@ func (s *Service) gateNames(ctx context.Context, gated *patch) error {
 // drainQueue is the only goroutine that works on path. Another path of the same file competes with it for turns.
 func (l *leader) drainQueue(path string) {
 	var undecided []*patch
+	var folds foldHistory
 	for batch := l.queues.takeBatch(path, nil); len(batch) > 0; batch = l.queues.takeBatch(path, undecided) {
 		endTurn := l.options.HoldTurn(l.ctx, path, len(undecided) > 0)
-		undecided = l.processBatch(path, batch)
+		undecided = l.processBatch(path, batch, &folds)
 		endTurn()
 	}
 }

@@ -23,7 +23,7 @@ func TestFastWriterDoesNotStarveABatch(t *testing.T) {
 				})
 			_, wait := startMerge(t, client, "/a", 0, patchA)
 			for blockIndex := 1; blockIndex < 32; blockIndex++ {
-				transaction, _ := client.BeginEdit("/a", blockIndex, patchB, cowstore.Rebase())
+				transaction, _ := client.BeginEdit("/a", blockIndex, patchB, cowstore.Rebase(), cowstore.WithMode(0o644))
 				_, err := transaction.Commit(t.Context())
 				require.NoError(t, err)
 				time.Sleep(foldTime / 4)

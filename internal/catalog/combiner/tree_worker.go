@@ -44,6 +44,7 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 	}
 	defer fold.Close()
 	var firstFolded *protocol.FoldRequest_Patch
+	var serialPatches []*protocol.MergeRequest
 	for index, next := range request.Patches {
 		if firstFolded != nil && (next.IsIsolated || firstFolded.IsIsolated) {
 			continue
@@ -52,6 +53,9 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 		switch outcome.AppendShift, err = applyPatch(ctx, fold, request.Path, next); {
 		case err == nil:
 			outcome.IsFolded, firstFolded = true, cmp.Or(firstFolded, next)
+			if next.Request.Serial != nil {
+				serialPatches = append(serialPatches, next.Request)
+			}
 		case content.IsMismatch(err) && firstFolded != nil:
 			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
 			// against committed content only.
@@ -60,12 +64,29 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 		}
 	}
 	if firstFolded != nil {
-		if response.Root, err = fold.Flush(ctx); err == nil {
+		if err = flushFold(ctx, fold, serialPatches, response); err == nil {
 			err = upload.ConfirmRoutes(ctx)
 		}
 		response.UploadError = protocol.EncodeError(err)
 	}
 	return response
+}
+
+// flushFold sets the roots in response. serialPatches are all of the folded patches, or none.
+func flushFold(
+	ctx context.Context, fold *content.Fold, serialPatches []*protocol.MergeRequest, response *protocol.FoldResponse,
+) (err error) {
+	if len(serialPatches) == 0 {
+		response.Root, err = fold.Flush(ctx)
+		return err
+	}
+	roots, err := fold.FlushVersions(ctx, serialPatches)
+	for _, outcome := range response.Outcomes {
+		if outcome.IsFolded && err == nil {
+			outcome.Root, response.Root, roots = roots[0], roots[0], roots[1:]
+		}
+	}
+	return err
 }
 
 func (w *treeWorker) startFold(
@@ -95,6 +116,10 @@ func applyPatch(
 	}
 	if err := base.VerifyChecksum(request.BaseVersion, request.BaseChecksum); err != nil {
 		return 0, err
+	}
+	if request.Serial != nil && request.Size != base.Size {
+		return 0, errcode.InvalidArgument.Errorf("serial patch for %q has size=%d, and its base has size=%d",
+			path, request.Size, base.Size)
 	}
 	if appendShift, err = fold.Apply(ctx, base, request); err != nil {
 		return 0, fmt.Errorf("merge into %q: %w", path, err)

@@ -95,10 +95,7 @@ func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) err
 	}
 	scheduler, request := s.options.Scheduler, &protocol.VerifyTreeRequest{Base: base, Root: proto.CloneOf(root)}
 	verify := func(ctx context.Context) error {
-		return term.delegator.delegateWork(ctx, base.GetFamily(), func(ctx context.Context, address string) error {
-			_, err := protocol.VerifyTree.Call(ctx, s.options.Caller, address, request)
-			return err
-		}, func() error { return term.worker.verifyTree(ctx, request) })
+		return term.verifyTree(ctx, request)
 	}
 	key, err := proto.Marshal(request)
 	if err != nil {
@@ -130,4 +127,15 @@ func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) err
 		return ctx.Err()
 	}
 	return entry.err
+}
+
+func (l *leader) verifyTree(ctx context.Context, request *protocol.VerifyTreeRequest) error {
+	_, err := delegateWork(ctx, l.delegator, delegatedWork[*protocol.Empty]{
+		family: request.Base.GetFamily(), hedgeDelay: sched.NoTimeout,
+		runRemotely: func(ctx context.Context, address string) (*protocol.Empty, error) {
+			return protocol.VerifyTree.Call(ctx, l.options.Caller, address, request)
+		},
+		runLocally: func() (*protocol.Empty, error) { return nil, l.worker.verifyTree(ctx, request) },
+	})
+	return err
 }

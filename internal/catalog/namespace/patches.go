@@ -25,6 +25,7 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 			return nil, err
 		}
 	}
+	files := response.Result.GetFiles()
 	for _, patch := range command.Patches {
 		if err := checkLocks(tx, patch.Attempt); err != nil && !isNewCommit {
 			patch.Refusal = newRefusal(err)
@@ -39,10 +40,13 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 			// Unconditional: the patch has committed even if closing an earlier one has just ended its lease.
 			owner := loadLease(tx, block.TransactionID(patch.Attempt.Transaction).Lease())
 			owner.closeTransactions(patch.Attempt.Transaction)
-			outcome.Result = &protocol.CommitResult{Files: response.Result.Files, AppendShift: patch.AppendShift}
+			outcome.Result = &protocol.CommitResult{Files: files[:1], AppendShift: patch.AppendShift}
 			owner.cacheResult(tx, patch.Attempt, outcome.Result)
-			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "",
-				response.Result.Files[0])
+			action := "merge"
+			if command.IsSerial {
+				action, files = "write", files[1:]
+			}
+			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, action, "", outcome.Result.Files[0])
 		default:
 			outcome = GetOutcome(tx, patch.User, patch.Attempt)
 		}
@@ -69,5 +73,38 @@ func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protoc
 		}
 		author.User, foldedPatches = patch.User, append(foldedPatches, patch)
 	}
+	if command.IsSerial {
+		return executeSerialPatches(tx, command, foldedPatches)
+	}
 	return executeCommit(tx, author, command.Request, foldedPatches)
+}
+
+// executeSerialPatches executes each operation as a commit of its patch's user, or none of them.
+func executeSerialPatches(
+	tx *state.Tx, command *catalogpb.CommitPatches, foldedPatches []*catalogpb.Patch,
+) *protocol.CommitResult {
+	var files []*protocol.FileInfo
+	err := tx.Try(func() error {
+		var recordCount uint64
+		for index, operation := range command.Request.Operations {
+			if index > 0 {
+				operation.Precondition.Version, operation.GetWrite().BaseVersion = files[index-1].Version, files[index-1].Version
+			}
+			author := &catalogpb.Caller{User: foldedPatches[index].User, Admin: true, Time: command.Caller.Time}
+			request := &protocol.CommitRequest{Attempt: command.Request.Attempt, Operations: []*protocol.Operation{operation}}
+			// A patch that changes nothing repeats a root of the earlier ones.
+			editor := newCommitEditor(tx, author, request, foldedPatches[:index+1])
+			editor.coauthors, editor.storedRecordCount = nil, recordCount
+			written, err := editor.executeOperations(request, false)
+			if err == nil {
+				err = editor.finishCommand()
+			}
+			if err != nil {
+				return err
+			}
+			files, recordCount = append(files, written...), editor.storedRecordCount
+		}
+		return nil
+	})
+	return newCommitResult(tx, command.Request, files, err)
 }

@@ -155,6 +155,8 @@ type Patch struct {
 	Refusal *protocol.CommitResult
 	// AppendShift is added to the result of a folded patch.
 	AppendShift int64
+	// IsSerial gives a folded patch its own operation of the commit, and so its own version. It is the same for all.
+	IsSerial bool
 }
 
 // CommitPatches commits the combiner's write together with the transactions of the folded patches, and logs the
@@ -168,6 +170,7 @@ func (s *Service) CommitPatches(
 	}
 	command := &catalogpb.CommitPatches{Caller: s.newCaller(ctx), Request: commit}
 	for _, patch := range patches {
+		command.IsSerial = command.IsSerial || patch.IsSerial && patch.Refusal == nil
 		command.Patches = append(command.Patches, &catalogpb.Patch{
 			Attempt: patch.Attempt, User: patch.User, Refusal: patch.Refusal, AppendShift: patch.AppendShift,
 		})

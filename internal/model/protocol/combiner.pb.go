@@ -341,10 +341,12 @@ func (x *FoldRequest_Patch) GetIsIsolated() bool {
 
 // A patch that is neither folded nor refused waits for the next batch.
 type FoldResponse_Outcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IsFolded      bool                   `protobuf:"varint,1,opt,name=is_folded,json=isFolded,proto3" json:"is_folded,omitempty"`
-	Refusal       *Error                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
-	AppendShift   int64                  `protobuf:"varint,3,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	IsFolded    bool                   `protobuf:"varint,1,opt,name=is_folded,json=isFolded,proto3" json:"is_folded,omitempty"`
+	Refusal     *Error                 `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	AppendShift int64                  `protobuf:"varint,3,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
+	// The version of a serial patch that is folded.
+	Root          *Root `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -400,6 +402,13 @@ func (x *FoldResponse_Outcome) GetAppendShift() int64 {
 	return 0
 }
 
+func (x *FoldResponse_Outcome) GetRoot() *Root {
+	if x != nil {
+		return x.Root
+	}
+	return nil
+}
+
 var File_internal_model_protocol_combiner_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_combiner_proto_rawDesc = "" +
@@ -416,16 +425,17 @@ const file_internal_model_protocol_combiner_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x16.cowstore.MergeRequestR\arequest\x12\"\n" +
 	"\x04base\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04base\x12\x1f\n" +
 	"\vis_isolated\x18\x03 \x01(\bR\n" +
-	"isIsolated\"\xba\x02\n" +
+	"isIsolated\"\xdf\x02\n" +
 	"\fFoldResponse\x12:\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x1e.cowstore.FoldResponse.OutcomeR\boutcomes\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04root\x122\n" +
 	"\fupload_error\x18\x03 \x01(\v2\x0f.cowstore.ErrorR\vuploadError\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x1at\n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x1a\x98\x01\n" +
 	"\aOutcome\x12\x1b\n" +
 	"\tis_folded\x18\x01 \x01(\bR\bisFolded\x12)\n" +
 	"\arefusal\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12!\n" +
-	"\fappend_shift\x18\x03 \x01(\x03R\vappendShift\"[\n" +
+	"\fappend_shift\x18\x03 \x01(\x03R\vappendShift\x12\"\n" +
+	"\x04root\x18\x04 \x01(\v2\x0e.cowstore.RootR\x04root\"[\n" +
 	"\x11VerifyTreeRequest\x12\"\n" +
 	"\x04base\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04base\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04root\"3\n" +
@@ -468,11 +478,12 @@ var file_internal_model_protocol_combiner_proto_depIdxs = []int32{
 	8,  // 7: cowstore.FoldRequest.Patch.request:type_name -> cowstore.MergeRequest
 	6,  // 8: cowstore.FoldRequest.Patch.base:type_name -> cowstore.Root
 	7,  // 9: cowstore.FoldResponse.Outcome.refusal:type_name -> cowstore.Error
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 10: cowstore.FoldResponse.Outcome.root:type_name -> cowstore.Root
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_combiner_proto_init() }

@@ -1037,6 +1037,8 @@ type MergeRequest struct {
 	UploadedBytes uint64 `protobuf:"varint,9,opt,name=uploaded_bytes,json=uploadedBytes,proto3" json:"uploaded_bytes,omitempty"`
 	// As in CommitRequest, from feature level 3 on.
 	UnlockedNames []*DirectoryName `protobuf:"bytes,10,rep,name=unlocked_names,json=unlockedNames,proto3" json:"unlocked_names,omitempty"`
+	// From feature level 3 on. If present, the patch gets a version of its own, in order of arrival.
+	Serial        *SerialPatch `protobuf:"bytes,11,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1141,6 +1143,69 @@ func (x *MergeRequest) GetUnlockedNames() []*DirectoryName {
 	return nil
 }
 
+func (x *MergeRequest) GetSerial() *SerialPatch {
+	if x != nil {
+		return x.Serial
+	}
+	return nil
+}
+
+// SerialPatch describes a patch that keeps the size, and has at most MaxSerialChangeCount changes. Durations are in
+// nanoseconds.
+type SerialPatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A patch that is still queued after this time is refused: as locked if the queue has advanced, and else as stale.
+	PollInterval int64 `protobuf:"varint,1,opt,name=poll_interval,json=pollInterval,proto3" json:"poll_interval,omitempty"`
+	// How long the earlier attempts have been queued. The patch keeps their position.
+	EarlierWait   int64 `protobuf:"varint,2,opt,name=earlier_wait,json=earlierWait,proto3" json:"earlier_wait,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SerialPatch) Reset() {
+	*x = SerialPatch{}
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SerialPatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SerialPatch) ProtoMessage() {}
+
+func (x *SerialPatch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SerialPatch.ProtoReflect.Descriptor instead.
+func (*SerialPatch) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_commits_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *SerialPatch) GetPollInterval() int64 {
+	if x != nil {
+		return x.PollInterval
+	}
+	return 0
+}
+
+func (x *SerialPatch) GetEarlierWait() int64 {
+	if x != nil {
+		return x.EarlierWait
+	}
+	return 0
+}
+
 // CloneDirectoryRequest copies a directory as of one catalog revision. The destination must be absent.
 type CloneDirectoryRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1157,7 +1222,7 @@ type CloneDirectoryRequest struct {
 
 func (x *CloneDirectoryRequest) Reset() {
 	*x = CloneDirectoryRequest{}
-	mi := &file_internal_model_protocol_commits_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1234,7 @@ func (x *CloneDirectoryRequest) String() string {
 func (*CloneDirectoryRequest) ProtoMessage() {}
 
 func (x *CloneDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_commits_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1247,7 @@ func (x *CloneDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloneDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*CloneDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_commits_proto_rawDescGZIP(), []int{14}
+	return file_internal_model_protocol_commits_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CloneDirectoryRequest) GetAttempt() *Attempt {
@@ -1230,7 +1295,7 @@ type ResolveTransactionRequest struct {
 
 func (x *ResolveTransactionRequest) Reset() {
 	*x = ResolveTransactionRequest{}
-	mi := &file_internal_model_protocol_commits_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1307,7 @@ func (x *ResolveTransactionRequest) String() string {
 func (*ResolveTransactionRequest) ProtoMessage() {}
 
 func (x *ResolveTransactionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_commits_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_commits_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1320,7 @@ func (x *ResolveTransactionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveTransactionRequest.ProtoReflect.Descriptor instead.
 func (*ResolveTransactionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_commits_proto_rawDescGZIP(), []int{15}
+	return file_internal_model_protocol_commits_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveTransactionRequest) GetTransaction() uint64 {
@@ -1348,7 +1413,7 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointer\"\x8b\x03\n" +
+	"\apointer\x18\x03 \x01(\fR\apointer\"\xba\x03\n" +
 	"\fMergeRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12!\n" +
@@ -1360,7 +1425,11 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\x12%\n" +
 	"\x0euploaded_bytes\x18\t \x01(\x04R\ruploadedBytes\x12>\n" +
 	"\x0eunlocked_names\x18\n" +
-	" \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\"\xcc\x01\n" +
+	" \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\x12-\n" +
+	"\x06serial\x18\v \x01(\v2\x15.cowstore.SerialPatchR\x06serial\"U\n" +
+	"\vSerialPatch\x12#\n" +
+	"\rpoll_interval\x18\x01 \x01(\x03R\fpollInterval\x12!\n" +
+	"\fearlier_wait\x18\x02 \x01(\x03R\vearlierWait\"\xcc\x01\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +
@@ -1383,7 +1452,7 @@ func file_internal_model_protocol_commits_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_commits_proto_rawDescData
 }
 
-var file_internal_model_protocol_commits_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_model_protocol_commits_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*Precondition)(nil),              // 0: cowstore.Precondition
 	(*AttributeChanges)(nil),          // 1: cowstore.AttributeChanges
@@ -1399,55 +1468,57 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*CommitResult)(nil),              // 11: cowstore.CommitResult
 	(*BlockChange)(nil),               // 12: cowstore.BlockChange
 	(*MergeRequest)(nil),              // 13: cowstore.MergeRequest
-	(*CloneDirectoryRequest)(nil),     // 14: cowstore.CloneDirectoryRequest
-	(*ResolveTransactionRequest)(nil), // 15: cowstore.ResolveTransactionRequest
-	(*ExtendedAttribute)(nil),         // 16: cowstore.ExtendedAttribute
-	(*Ownership)(nil),                 // 17: cowstore.Ownership
-	(*Empty)(nil),                     // 18: cowstore.Empty
-	(*Root)(nil),                      // 19: cowstore.Root
-	(*LockSet)(nil),                   // 20: cowstore.LockSet
-	(*DirectoryName)(nil),             // 21: cowstore.DirectoryName
-	(*TreeNode)(nil),                  // 22: cowstore.TreeNode
-	(*MirrorUpdate)(nil),              // 23: cowstore.MirrorUpdate
-	(*Error)(nil),                     // 24: cowstore.Error
-	(*FileInfo)(nil),                  // 25: cowstore.FileInfo
-	(*CacheUpdate)(nil),               // 26: cowstore.CacheUpdate
-	(*View)(nil),                      // 27: cowstore.View
+	(*SerialPatch)(nil),               // 14: cowstore.SerialPatch
+	(*CloneDirectoryRequest)(nil),     // 15: cowstore.CloneDirectoryRequest
+	(*ResolveTransactionRequest)(nil), // 16: cowstore.ResolveTransactionRequest
+	(*ExtendedAttribute)(nil),         // 17: cowstore.ExtendedAttribute
+	(*Ownership)(nil),                 // 18: cowstore.Ownership
+	(*Empty)(nil),                     // 19: cowstore.Empty
+	(*Root)(nil),                      // 20: cowstore.Root
+	(*LockSet)(nil),                   // 21: cowstore.LockSet
+	(*DirectoryName)(nil),             // 22: cowstore.DirectoryName
+	(*TreeNode)(nil),                  // 23: cowstore.TreeNode
+	(*MirrorUpdate)(nil),              // 24: cowstore.MirrorUpdate
+	(*Error)(nil),                     // 25: cowstore.Error
+	(*FileInfo)(nil),                  // 26: cowstore.FileInfo
+	(*CacheUpdate)(nil),               // 27: cowstore.CacheUpdate
+	(*View)(nil),                      // 28: cowstore.View
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
-	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
-	17, // 1: cowstore.AttributeChanges.ownership:type_name -> cowstore.Ownership
+	17, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
+	18, // 1: cowstore.AttributeChanges.ownership:type_name -> cowstore.Ownership
 	0,  // 2: cowstore.Operation.precondition:type_name -> cowstore.Precondition
 	1,  // 3: cowstore.Operation.attributes:type_name -> cowstore.AttributeChanges
 	3,  // 4: cowstore.Operation.write:type_name -> cowstore.WriteFile
 	4,  // 5: cowstore.Operation.clone:type_name -> cowstore.CloneFile
 	5,  // 6: cowstore.Operation.remove:type_name -> cowstore.Remove
 	6,  // 7: cowstore.Operation.rename:type_name -> cowstore.Rename
-	18, // 8: cowstore.Operation.make_directory:type_name -> cowstore.Empty
+	19, // 8: cowstore.Operation.make_directory:type_name -> cowstore.Empty
 	7,  // 9: cowstore.Operation.make_symlink:type_name -> cowstore.MakeSymlink
-	18, // 10: cowstore.Operation.set_attributes:type_name -> cowstore.Empty
+	19, // 10: cowstore.Operation.set_attributes:type_name -> cowstore.Empty
 	8,  // 11: cowstore.Operation.restore:type_name -> cowstore.Restore
-	19, // 12: cowstore.WriteFile.root:type_name -> cowstore.Root
-	20, // 13: cowstore.Attempt.locks:type_name -> cowstore.LockSet
+	20, // 12: cowstore.WriteFile.root:type_name -> cowstore.Root
+	21, // 13: cowstore.Attempt.locks:type_name -> cowstore.LockSet
 	9,  // 14: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
 	2,  // 15: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
-	21, // 16: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
-	22, // 17: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
-	23, // 18: cowstore.CommitRequest.mirror:type_name -> cowstore.MirrorUpdate
-	24, // 19: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	25, // 20: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	25, // 21: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	26, // 22: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
+	22, // 16: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	23, // 17: cowstore.CommitRequest.tree_nodes:type_name -> cowstore.TreeNode
+	24, // 18: cowstore.CommitRequest.mirror:type_name -> cowstore.MirrorUpdate
+	25, // 19: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	26, // 20: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	26, // 21: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	27, // 22: cowstore.CommitResult.cache_update:type_name -> cowstore.CacheUpdate
 	9,  // 23: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
 	12, // 24: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	21, // 25: cowstore.MergeRequest.unlocked_names:type_name -> cowstore.DirectoryName
-	9,  // 26: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	27, // 27: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	22, // 25: cowstore.MergeRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	14, // 26: cowstore.MergeRequest.serial:type_name -> cowstore.SerialPatch
+	9,  // 27: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	28, // 28: cowstore.CloneDirectoryRequest.view:type_name -> cowstore.View
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }
@@ -1478,7 +1549,7 @@ func file_internal_model_protocol_commits_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_commits_proto_rawDesc), len(file_internal_model_protocol_commits_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

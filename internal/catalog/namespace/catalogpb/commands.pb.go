@@ -208,8 +208,10 @@ type CommitPatches struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
 	// Absent if no patch is folded.
-	Request       *protocol.CommitRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	Patches       []*Patch                `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty"`
+	Request *protocol.CommitRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	Patches []*Patch                `protobuf:"bytes,3,rep,name=patches,proto3" json:"patches,omitempty"`
+	// Level 3: the request has one write for each folded patch, whose base is the result of the previous one.
+	IsSerial      bool `protobuf:"varint,4,opt,name=is_serial,json=isSerial,proto3" json:"is_serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +265,13 @@ func (x *CommitPatches) GetPatches() []*Patch {
 		return x.Patches
 	}
 	return nil
+}
+
+func (x *CommitPatches) GetIsSerial() bool {
+	if x != nil {
+		return x.IsSerial
+	}
+	return false
 }
 
 type PatchOutcome struct {
@@ -977,11 +986,12 @@ const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x120\n" +
 	"\arefusal\x18\x03 \x01(\v2\x16.cowstore.CommitResultR\arefusal\x12!\n" +
-	"\fappend_shift\x18\x04 \x01(\x03R\vappendShift\"\xa7\x01\n" +
+	"\fappend_shift\x18\x04 \x01(\x03R\vappendShift\"\xc4\x01\n" +
 	"\rCommitPatches\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.cowstore.CommitRequestR\arequest\x121\n" +
-	"\apatches\x18\x03 \x03(\v2\x17.cowstore.catalog.PatchR\apatches\"e\n" +
+	"\apatches\x18\x03 \x03(\v2\x17.cowstore.catalog.PatchR\apatches\x12\x1b\n" +
+	"\tis_serial\x18\x04 \x01(\bR\bisSerial\"e\n" +
 	"\fPatchOutcome\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.cowstore.CommitResultR\x06result\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\x83\x01\n" +
