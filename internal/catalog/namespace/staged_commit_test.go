@@ -39,7 +39,7 @@ func (f *fixture) runBeforeCommand(commandID byte, step func()) {
 
 func (f *fixture) requireLinkCounts(expectedPrepared, expectedUnprepared uint64) {
 	f.t.Helper()
-	preparedCount, unpreparedCount := f.machine.GetLinkCounts()
+	preparedCount, unpreparedCount := f.options.Database.GetLinkCounts()
 	require.Equal(f.t, [2]uint64{expectedPrepared, expectedUnprepared}, [2]uint64{preparedCount, unpreparedCount})
 }
 
@@ -115,7 +115,7 @@ func TestPreparationChangesNoState(t *testing.T) {
 			alice.sendCommit(alice.newCommit(drawUncheckedOperations(t, 3)...))
 			replica.requireEqualState(t)
 		}
-		preparedCount, unpreparedCount := f.machine.GetLinkCounts()
+		preparedCount, unpreparedCount := f.options.Database.GetLinkCounts()
 		totalPrepared, totalUnprepared = totalPrepared+preparedCount, totalUnprepared+unpreparedCount
 	})
 	require.Positive(t, totalUnprepared)

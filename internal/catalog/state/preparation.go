@@ -40,8 +40,8 @@ type staging struct {
 }
 
 // GetLinkCounts returns the numbers of staged commands that have used a preparation, and that the applier has executed.
-func (m *Machine) GetLinkCounts() (preparedCount, unpreparedCount uint64) {
-	return m.staging.preparedLinkCount.Load(), m.staging.unpreparedLinkCount.Load()
+func (d *Database) GetLinkCounts() (preparedCount, unpreparedCount uint64) {
+	return d.machine.staging.preparedLinkCount.Load(), d.machine.staging.unpreparedLinkCount.Load()
 }
 
 // GetReservedIndex returns the index that the preparation of command assumes, or 0.

@@ -15,7 +15,9 @@ type batchNodeLoader struct {
 	added map[block.Pointer]tree.Node
 }
 
-func (l batchNodeLoader) LoadNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (tree.Node, error) {
+func (l batchNodeLoader) LoadNode(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer,
+) (tree.Node, error) {
 	if node, isAdded := l.added[pointer]; isAdded {
 		return node, nil
 	}

@@ -22,6 +22,9 @@ func NewCatalogSource(replica *consensus.Replica, server *catalogserver.Server) 
 	return func(scrape Scrape) {
 		addConsensus(scrape, replica.Statistics())
 		addLeaderCounters(scrape, server)
+		preparedCount, unpreparedCount := server.Database.GetLinkCounts()
+		addCounter(scrape, "staged_commits_total", "Large commits that were applied.", preparedCount+unpreparedCount)
+		addCounter(scrape, "unprepared_commits_total", "Those that the applier had to execute.", unpreparedCount)
 		for name, queue := range server.GetQueueStatistics() {
 			addAdmission(scrape.withLabels(prometheus.Labels{"queue": name}), queue)
 		}
