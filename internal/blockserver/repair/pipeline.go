@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -37,8 +36,6 @@ type copyStream struct {
 // copySource is a peer that holds blocks.
 type copySource struct {
 	peer *protocol.PartitionAssignment_Peer
-	// latency is the moving average of its responses.
-	latency time.Duration
 	// err ends the requests to the peer.
 	err error
 }
@@ -89,28 +86,20 @@ func (r *replica) copyBlocks(
 }
 
 // receiveBatches advances each of streams by one response, and by at most maxBlockCount blocks in all. A source takes
-// another stream when it has answered, unless the fastest source would finish that one sooner. So one whose disk is
-// busy supplies less, and does not delay the step.
+// another stream when it has answered, so one whose disk is busy supplies less.
 func (r *replica) receiveBatches(
 	ctx context.Context, streams []*copyStream, sources []*copySource, maxBlockCount int,
 ) []receivedBatch {
-	scheduler := r.service.options.Scheduler
-	batches, requests := make([]receivedBatch, len(streams)), sched.NewGroup(scheduler, 0)
-	fastest := slices.MinFunc(sources, func(a, b *copySource) int { return cmp.Compare(a.latency, b.latency) })
+	batches, requests := make([]receivedBatch, len(streams)), sched.NewGroup(r.service.options.Scheduler, 0)
 	// A single source has a second request queued, so that its disk does not wait for the network.
-	workers := make([]copySource, min(max(len(sources), 2), len(streams)))
+	requestErrors := make([]error, min(max(len(sources), 2), len(streams)))
 	var takenCount atomic.Int64
-	takenCount.Store(int64(len(workers)))
-	for workerIndex := range workers {
+	takenCount.Store(int64(len(requestErrors)))
+	for worker := range requestErrors {
 		requests.Go(func() error {
-			worker := &workers[workerIndex]
-			*worker = *sources[workerIndex%len(sources)]
-			takesMore := 2*worker.latency <= 3*fastest.latency
-			for index := workerIndex; index < len(streams); index = int(takenCount.Add(1)) - 1 {
-				startTime := scheduler.Now()
-				batches[index], worker.err = r.receiveBatch(ctx, streams[index], worker.peer, maxBlockCount/len(streams))
-				worker.latency += (scheduler.Now() - startTime - worker.latency) / 4
-				if worker.err != nil || !takesMore {
+			peer, err := sources[worker%len(sources)].peer, &requestErrors[worker]
+			for index := worker; index < len(streams); index = int(takenCount.Add(1)) - 1 {
+				if batches[index], *err = r.receiveBatch(ctx, streams[index], peer, maxBlockCount/len(streams)); *err != nil {
 					break
 				}
 			}
@@ -118,10 +107,9 @@ func (r *replica) receiveBatches(
 		})
 	}
 	_ = requests.Wait() // Each worker has its own error.
-	for workerIndex, worker := range workers {
-		source := sources[workerIndex%len(sources)]
-		if source.latency = worker.latency; worker.err != nil {
-			source.err = fmt.Errorf("copy from block server %q: %w", source.peer.Server, worker.err)
+	for worker, err := range requestErrors {
+		if source := sources[worker%len(sources)]; err != nil {
+			source.err = fmt.Errorf("copy from block server %q: %w", source.peer.Server, err)
 		}
 	}
 	return batches
