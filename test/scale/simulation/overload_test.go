@@ -30,7 +30,8 @@ var (
 	// The hosts of journal/full-size-baseline.md passed 130,000 segments a second, of which a quarter carried no data.
 	packetRate      = flag.Int("packet-rate", 100_000, "packets a second that a host sends and receives, without ACKs")
 	proxyPacketRate = flag.Int("proxy-packet-rate", 0, "packet-rate of proxies, to which real blocks leave fewer")
-	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of four times the load, or 0")
+	overloadSeconds = flag.Int64("overload-seconds", 3, "duration of the overload, or 0")
+	overloadFactor  = flag.Float64("overload-factor", 4, "load during the overload, as a multiple of the target's")
 	recoverySeconds = flag.Int64("recovery-seconds", 2, "time after a fault or an overload until the limits must hold")
 	faultName       = flag.String("fault", "kill-leader", "one of "+fmt.Sprint(slices.Sorted(maps.Keys(faults))))
 	printsLog       = flag.Bool("print-log", false, "print the log messages of the nodes")
@@ -77,7 +78,8 @@ func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 		normalPhases := []phase{steady, w.runPhase("after fault", 1, 1)}
 		var overload, recovery phase
 		if *overloadSeconds > 0 {
-			overload, recovery = w.runPhase("overload", *overloadSeconds, 4), w.runPhase("recovery", *recoverySeconds, 1)
+			overload = w.runPhase("overload", *overloadSeconds, *overloadFactor)
+			recovery = w.runPhase("recovery", *recoverySeconds, 1)
 			normalPhases = append(normalPhases, w.runPhase("after overload", 1, 1))
 		}
 		drain := w.runPhase("drain", 3, 0)
