@@ -4,8 +4,10 @@ import (
 	"context"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -27,6 +29,7 @@ const (
 	standingSampleCount = 4
 	minHostWindow       = 8
 	noHostWindow        = math.MaxInt32
+	unknownRoundTrip    = math.MaxInt64
 	// A delay that outlasts maxMinimumWindowTime at minHostWindow has another cause, and becomes the base.
 	maxMinimumWindowTime = 2 * time.Second
 )
@@ -40,21 +43,19 @@ type congestionController struct {
 	caller    rpc.Caller
 	catalog   *catalogclient.Client
 	reads     *lane
+	// getBlockReads describes the queue of the operations' next step.
+	getBlockReads func() flow.Statistics
+
+	mutex sync.Mutex
+	// baseRoundTrips has the shortest round trip to each address that has been pinged, or unknownRoundTrip.
+	baseRoundTrips map[string]time.Duration
 
 	// Only the goroutine of run uses the remaining fields.
 	window float64
 	// delayedCount counts the last samples in a row that were above the target.
 	delayedCount int
-	// baseRoundTrips has the shortest round trip to each address.
-	baseRoundTrips map[string]time.Duration
 	// minimumWindowStart is the last time at which window exceeded minHostWindow.
 	minimumWindowStart time.Duration
-}
-
-// roundTripSample is the first answer to concurrent pings.
-type roundTripSample struct {
-	address   string
-	roundTrip time.Duration
 }
 
 func (c *congestionController) run(ctx context.Context) {
@@ -68,8 +69,8 @@ func (c *congestionController) run(ctx context.Context) {
 			lastAnswer = c.reads.lastAnswer.Load()
 		}
 		start := c.scheduler.Now()
-		if sample, hasAnswer := c.sampleRoundTrip(ctx); hasAnswer && c.hasRecentReads() {
-			c.adjustWindow(sample)
+		if delay, hasAnswer := c.sampleDelay(ctx); hasAnswer && c.hasRecentReads() {
+			c.adjustWindow(delay + c.estimateBlockDelay())
 		} else {
 			// Silent replicas are no evidence about this host, and a delay without reads is not caused by them.
 			c.window, c.delayedCount = noHostWindow, 0
@@ -79,49 +80,72 @@ func (c *congestionController) run(ctx context.Context) {
 	}
 }
 
+// estimateBlockDelay counts a queue of block reads that is as long as their window as targetQueueingDelay. That window
+// keeps the round trips short, and an operation that the lane admits beyond it would wait, or be shed, a second time.
+func (c *congestionController) estimateBlockDelay() time.Duration {
+	blockReads := c.getBlockReads()
+	return targetQueueingDelay * time.Duration(blockReads.WaitingCost) / time.Duration(max(blockReads.Capacity, 1))
+}
+
 func (c *congestionController) hasRecentReads() bool {
 	return c.reads.GetStatistics().RunningCost > 0 ||
 		c.scheduler.Now()-time.Duration(c.reads.lastAnswer.Load()) < idleSampleInterval
 }
 
-func (c *congestionController) sampleRoundTrip(ctx context.Context) (sample roundTripSample, hasAnswer bool) {
+// sampleDelay returns how much longer than at best the first answer to concurrent pings has taken.
+func (c *congestionController) sampleDelay(ctx context.Context) (delay time.Duration, hasAnswer bool) {
 	addresses, start := c.catalog.ListAddresses(), c.scheduler.Now()
 	if leader := c.catalog.GetLeaderAddress(); len(addresses) > sampledReplicaCount {
 		// The leader's host has the most packets.
 		addresses = slices.DeleteFunc(slices.Clone(addresses), func(address string) bool { return address == leader })
 	}
-	samples, answered := make(chan roundTripSample, sampledReplicaCount), sched.NewSignal()
+	delays, answered := make(chan time.Duration, len(addresses)), sched.NewSignal()
 	firstIndex := int(c.scheduler.Uint64() % uint64(len(addresses)))
-	for offset := range min(sampledReplicaCount, len(addresses)) {
+	for offset := range addresses {
 		address := addresses[(firstIndex+offset)%len(addresses)]
+		// A base that is first measured during an overload would hide it.
+		if _, wasPinged := c.recordRoundTrip(address, unknownRoundTrip); wasPinged && offset >= sampledReplicaCount {
+			continue
+		}
 		c.scheduler.Go(func() {
 			ctx, cancel := c.scheduler.WithTimeout(rpc.WithoutProxies(ctx), sampleTimeout)
 			defer cancel()
 			if _, err := protocol.Ping.Call(ctx, c.caller, address, &protocol.Empty{}); err == nil {
-				samples <- roundTripSample{address, c.scheduler.Now() - start}
+				excess, _ := c.recordRoundTrip(address, c.scheduler.Now()-start)
+				delays <- excess
 				answered.Notify()
 			}
 		})
 	}
 	if !c.scheduler.Wait(ctx, answered, sampleTimeout) {
-		return roundTripSample{}, false
+		return 0, false
 	}
-	return <-samples, true
+	return <-delays, true
 }
 
-func (c *congestionController) adjustWindow(sample roundTripSample) {
+// recordRoundTrip returns the excess of roundTrip over the base of address.
+func (c *congestionController) recordRoundTrip(
+	address string, roundTrip time.Duration,
+) (excess time.Duration, wasPinged bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	base, wasPinged := c.baseRoundTrips[address]
+	if !wasPinged || roundTrip < base {
+		base, c.baseRoundTrips[address] = roundTrip, roundTrip
+	}
+	return roundTrip - base, wasPinged
+}
+
+func (c *congestionController) adjustWindow(delay time.Duration) {
 	now := c.scheduler.Now()
 	if c.window > minHostWindow {
 		c.minimumWindowStart = now
 	} else if now-c.minimumWindowStart > maxMinimumWindowTime {
+		c.mutex.Lock()
 		clear(c.baseRoundTrips)
-	}
-	base, isKnown := c.baseRoundTrips[sample.address]
-	if !isKnown || sample.roundTrip < base {
-		base, c.baseRoundTrips[sample.address] = sample.roundTrip, sample.roundTrip
+		c.mutex.Unlock()
 	}
 	// The error is 1 without a delay, 0 at the target, and approaches -1 far above it.
-	delay := sample.roundTrip - base
 	relativeError := float64(targetQueueingDelay-delay) / float64(max(delay, targetQueueingDelay))
 	if c.delayedCount++; relativeError >= 0 {
 		c.delayedCount = 0

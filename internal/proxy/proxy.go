@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/flow"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -86,7 +87,8 @@ func (p *Proxy) RegisterHandlers(mux *rpc.Mux) {
 func (p *Proxy) Run(ctx context.Context) {
 	congestion := &congestionController{
 		scheduler: p.options.Scheduler, caller: p.options.Caller, catalog: p.Catalog,
-		reads: p.streams.lanes[protocol.ReadLane],
+		reads:         p.streams.lanes[protocol.ReadLane],
+		getBlockReads: func() flow.Statistics { return p.Blocks.GetQueueStatistics()["get"] },
 	}
 	tasks := []func(context.Context){
 		p.streams.run, congestion.run, p.watches.Run, p.health.run,

@@ -29,7 +29,9 @@ type backlog struct {
 	// startTag is the virtual time at which the user's next request starts, and finishTag adds the cost of the oldest.
 	startTag, finishTag int64
 	// sequence breaks ties between finish tags in order of arrival.
-	sequence  uint64
+	sequence uint64
+	// heap is class.timely or class.late.
+	heap      *backlogHeap
 	heapIndex int
 }
 
@@ -40,11 +42,26 @@ func (b *backlog) getWaiter(isNewest bool) *waiter {
 	return b.waiters.Front().Value.(*waiter)
 }
 
+// moveTo takes nil for a backlog that has become empty.
+func (b *backlog) moveTo(target *backlogHeap) {
+	if b.heap != nil {
+		heap.Remove(b.heap, b.heapIndex)
+	}
+	if b.heap = target; target != nil {
+		heap.Push(target, b)
+	}
+}
+
 // class orders users by self-clocked fair queueing. A request pays its cost before it is admitted, so a user without
 // waiting requests needs no state.
+//
+// A user whose requests are all late leaves the round until the next arrives, and such users share one admission in
+// priorityWeight+1. A new request would otherwise wait for a round of every user that has an old one.
 type class struct {
 	backlogs     map[string]*backlog
-	order        backlogHeap
+	timely, late backlogHeap
+	// timelyCost is what timely users were admitted while late ones waited, since the last admission of one.
+	timelyCost   int64
 	waitingCost  int64
 	waitingCount int
 	// virtualTime is the finish tag of the last admitted request.
@@ -57,20 +74,31 @@ type class struct {
 	largest *backlog
 }
 
-// getNextBacklog returns that of the user whose turn it is, or nil.
-func (c *class) getNextBacklog() *backlog {
-	if len(c.order) == 0 {
+// selectWaiter returns the class's next request, or nil.
+func (c *class) selectWaiter(isLate func(*waiter) bool) *waiter {
+	for len(c.timely) > 0 && isLate(c.timely[0].getWaiter(true)) {
+		c.timely[0].moveTo(&c.late)
+	}
+	if len(c.late) > 0 {
+		if next := c.late[0].getWaiter(true); len(c.timely) == 0 || c.timelyCost/priorityWeight >= next.ticket.request.Cost {
+			return next
+		}
+	}
+	if len(c.timely) == 0 {
 		return nil
 	}
-	return c.order[0]
+	return c.timely[0].getWaiter(isLate(c.timely[0].getWaiter(false)))
 }
 
 // getLargestBacklog requires a waiting request.
 func (c *class) getLargestBacklog() *backlog {
-	if c.largest == nil {
-		return c.order[len(c.order)-1]
+	switch {
+	case c.largest != nil:
+		return c.largest
+	case len(c.late) > 0:
+		return c.late[len(c.late)-1]
 	}
-	return c.largest
+	return c.timely[len(c.timely)-1]
 }
 
 func (c *class) addWaiter(waiting *waiter) {
@@ -80,12 +108,16 @@ func (c *class) addWaiter(waiting *waiter) {
 		if c.backlogs == nil {
 			c.backlogs = map[string]*backlog{}
 		}
-		c.lastSequence++
-		user = &backlog{startTag: c.virtualTime, finishTag: c.virtualTime + request.Cost, sequence: c.lastSequence}
+		user = &backlog{}
 		c.backlogs[request.User] = user
-		heap.Push(&c.order, user)
 	}
 	waiting.backlog, waiting.element = user, user.waiters.PushBack(waiting)
+	if user.heap != &c.timely {
+		c.lastSequence++
+		user.startTag, user.sequence = max(user.startTag, c.virtualTime), c.lastSequence
+		user.finishTag = user.startTag + user.getWaiter(false).ticket.request.Cost
+		user.moveTo(&c.timely)
+	}
 	user.waitingCost += request.Cost
 	c.waitingCost += request.Cost
 	c.waitingCount++
@@ -97,6 +129,9 @@ func (c *class) addWaiter(waiting *waiter) {
 // serveWaiter removes an admitted request, and charges its user.
 func (c *class) serveWaiter(waiting *waiter) {
 	c.virtualTime, c.overtakingCost = max(c.virtualTime, waiting.backlog.finishTag), 0
+	if c.timelyCost += waiting.ticket.request.Cost; len(c.late) == 0 || waiting.backlog.heap == &c.late {
+		c.timelyCost = 0
+	}
 	waiting.backlog.startTag += waiting.ticket.request.Cost
 	c.removeWaiter(waiting)
 }
@@ -110,10 +145,10 @@ func (c *class) removeWaiter(waiting *waiter) {
 	c.waitingCount--
 	if user.waiters.Len() > 0 {
 		user.finishTag = user.startTag + user.getWaiter(false).ticket.request.Cost
-		heap.Fix(&c.order, user.heapIndex)
+		heap.Fix(user.heap, user.heapIndex)
 		return
 	}
-	heap.Remove(&c.order, user.heapIndex)
+	user.moveTo(nil)
 	delete(c.backlogs, request.User)
 	if c.largest == user {
 		c.largest = nil

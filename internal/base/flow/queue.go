@@ -2,7 +2,8 @@
 //
 // A Queue bounds the total cost of the requests in progress. The others wait, and users get equal shares of the
 // admitted cost. A user's requests are admitted in order of arrival until the oldest has waited Options.TargetDelay.
-// Then the newest goes first, so that most admitted requests stay fast, and each one is shed after Options.MaxDelay.
+// Then the newest goes first, and a user with only such requests gets a smaller share, so that most admitted requests
+// stay fast. Each one is shed after Options.MaxDelay.
 package flow
 
 import (
@@ -275,15 +276,14 @@ func (q *Queue) admitWaiters() {
 
 // selectWaiter returns the next request to admit, or nil.
 func (q *Queue) selectWaiter(now time.Duration) (next *waiter) {
+	isLate := func(waiting *waiter) bool {
+		return !q.isOrdered(waiting.ticket) && now-max(waiting.arrivalTime, q.resumeTime) > q.options.TargetDelay
+	}
 	for index := range q.classes {
-		user := q.classes[index].getNextBacklog()
-		if user == nil {
+		if q.classes[index].waitingCount == 0 {
 			continue
 		}
-		next = user.getWaiter(false)
-		if !q.isOrdered(next.ticket) && now-max(next.arrivalTime, q.resumeTime) > q.options.TargetDelay {
-			next = user.getWaiter(true)
-		}
+		next = q.classes[index].selectWaiter(isLate)
 		if q.classes[index].overtakingCost/priorityWeight >= next.ticket.request.Cost {
 			break
 		}

@@ -3,7 +3,9 @@ package flow
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -114,6 +116,40 @@ func TestOverloadKeepsThroughputAndLatency(t *testing.T) {
 		assert.Zero(t, w.GetStatistics().WaitingCount)
 		w.requests.Wait()
 		assert.Len(t, w.shedLabels, 40_000-len(w.delays))
+	})
+}
+
+// 500 users offer 1.3 times the capacity. A round of all of them takes 50 ms, and soon each has a late request.
+func TestNewRequestsDoNotWaitForUsersWithOnlyLateOnes(t *testing.T) {
+	options := testOptions
+	options.TargetDelay, options.MaxDelay = 5*time.Millisecond, 3*time.Second
+	runWorkload(t, options, func(t *testing.T, w *workload) {
+		random := rand.New(rand.NewPCG(1, 1))
+		for range 13_000 {
+			time.Sleep(time.Second / 13_000)
+			w.startRequest(t, "", Request{User: strconv.Itoa(random.IntN(500))})
+		}
+		w.recordMutex.Lock()
+		defer w.recordMutex.Unlock()
+		delays := slices.Sorted(slices.Values(w.delays))
+		require.InEpsilon(t, 10_000, len(delays), 0.01)
+		assert.LessOrEqual(t, delays[len(delays)*85/100], options.TargetDelay)
+	})
+}
+
+// Each request of the flood is newer than the other user's, which is late when the first ticket is released.
+func TestLateUserIsNotStarvedByNewRequests(t *testing.T) {
+	options := testOptions
+	options.Capacity, options.TargetDelay = 1, 500*time.Microsecond
+	runWorkload(t, options, func(t *testing.T, w *workload) {
+		w.startRequest(t, "flood", Request{User: "flood"})
+		w.startRequest(t, "late", Request{User: "late"})
+		for range 100 {
+			time.Sleep(300 * time.Microsecond)
+			w.startRequest(t, "flood", Request{User: "flood"})
+		}
+		w.requests.Wait()
+		assert.Equal(t, 1+priorityWeight, slices.Index(w.admittedLabels, "late"))
 	})
 }
 

@@ -86,7 +86,8 @@ func (h *proxyHedger) Call(
 			return
 		}
 		read.hasHedge.Store(true)
-		response, err := client.caller.Call(ctx, standby, method, body, payload)
+		// A standby without spare capacity must not serve a duplicate in place of a new read.
+		response, err := client.caller.Call(rpc.WithPriority(ctx, flow.PriorityRetry), standby, method, body, payload)
 		hasWon := err == nil && read.hasEnded.CompareAndSwap(false, true)
 		if h.endHedge(delay, address, standby, hasWon); hasWon {
 			read.response = response

@@ -46,6 +46,8 @@ type clusterSize struct {
 	rateFactor float64
 	// hasBlocks makes each publish write, and each read fetch, a small block.
 	hasBlocks bool
+	// proxyPacketRate, if not 0, replaces packetRate for proxies.
+	proxyPacketRate int
 }
 
 // cluster has the nodes, which run until the end of the test unless they are killed.
@@ -135,7 +137,7 @@ func callCatalog[Request, Response any](c *cluster, method rpc.Method[Request, R
 func (c *cluster) addHost(name string) *host {
 	rate := *packetRate
 	if strings.HasPrefix(name, "proxy-") {
-		rate = cmp.Or(*proxyPacketRate, rate)
+		rate = cmp.Or(*proxyPacketRate, c.proxyPacketRate, rate)
 	}
 	added := &host{name: name, packetsPerTick: rate / int(time.Second/tickInterval)}
 	added.lifetime, added.stopProcess = context.WithCancel(c.ctx)

@@ -19,7 +19,7 @@ var (
 
 func TestLimitsHoldWhileARackIsCutOffAndWhenItReturns(t *testing.T) {
 	const rackRecoverySeconds = 5
-	runWorkload(t, outagePercent, true, storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
+	runWorkload(t, computeSize(outagePercent, true), storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
 		start, beforeFault := w.runPhase("all clients start", *recoverySeconds, 1), w.runPhase("before fault", 1, 1)
 		downCount := faults["cut-off-rack"](w.cluster)
 		w.runPhase("rack is cut off", rackRecoverySeconds, 1)
@@ -41,7 +41,7 @@ func TestLimitsHoldWhileARackIsCutOffAndWhenItReturns(t *testing.T) {
 
 // Each read checks that its file has every acknowledged publish.
 func TestLimitsHoldSoonAfterEveryServerLosesPower(t *testing.T) {
-	runWorkload(t, outagePercent, true, storetest.NewDisk, func(t *testing.T, w *workload) {
+	runWorkload(t, computeSize(outagePercent, true), storetest.NewDisk, func(t *testing.T, w *workload) {
 		start := w.runPhase("all clients start", *recoverySeconds, 1)
 		restorePower := w.cutPower()
 		w.runPhase("no power", *outageSeconds, 1)

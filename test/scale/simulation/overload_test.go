@@ -48,26 +48,47 @@ type phase struct {
 	downCount     int
 }
 
-// runWorkload runs test on percent of the target's size, unless a flag overrides it.
-func runWorkload(
-	t *testing.T, percent int, hasBlocks bool, newDisk func() *storetest.Disk, test func(*testing.T, *workload),
-) {
+// computeSize returns percent of the target's size, unless a flag overrides it.
+func computeSize(percent int, hasBlocks bool) clusterSize {
 	percent = cmp.Or(*sizePercent, percent)
+	return clusterSize{
+		clientCount: 100 * percent, serverCount: 12 * percent, proxyCount: cmp.Or(*proxyCount, max(percent/6, rackCount)),
+		rateFactor: float64(percent) / 100, hasBlocks: hasBlocks,
+	}
+}
+
+func runWorkload(t *testing.T, size clusterSize, newDisk func() *storetest.Disk, test func(*testing.T, *workload)) {
 	// The goroutines of one instant keep few cores busy, and further threads would only spin.
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+percent/30)))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), 1+size.clientCount/3000)))
 	defer debug.SetGCPercent(debug.SetGCPercent(200))
-	synctest.Test(t, func(t *testing.T) {
-		test(t, startWorkload(startCluster(t, clusterSize{
-			clientCount: 100 * percent, serverCount: 12 * percent,
-			proxyCount: cmp.Or(*proxyCount, max(percent/6, rackCount)),
-			rateFactor: float64(percent) / 100, hasBlocks: hasBlocks,
-		}, newDisk)))
+	synctest.Test(t, func(t *testing.T) { test(t, startWorkload(startCluster(t, size, newDisk))) })
+}
+
+// The proxy's link carries 1.45 times the target's load, and is offered 1.3 times that.
+func TestMildOverloadOfAProxyKeepsMostOfItsGoodput(t *testing.T) {
+	const capacityFactor, offeredFactor = 1.45, 1.9
+	size := clusterSize{
+		clientCount: 160, serverCount: 20, proxyCount: 1, rateFactor: 1.0 / 60, hasBlocks: true, proxyPacketRate: 8000,
+	}
+	runWorkload(t, size, storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
+		start := w.runPhase("all clients start", 3, 1)
+		w.runPhase("overload begins", 2, offeredFactor)
+		overload := w.runPhase("overload", 3, offeredFactor)
+		drain := w.runPhase("drain", 1, 0)
+		w.stopOperations()
+		w.logTimeline(start.start, drain.start)
+
+		for _, kind := range operationKinds {
+			timelyCount := countTimely(w.timeline.SumSeconds(kind.name, overload.start, overload.end), kind.latencyLimit)
+			assert.Greater(t, float64(timelyCount), 0.6*capacityFactor*w.getRate(kind)*float64(overload.end-overload.start),
+				"successes of kind=%s within its limit", kind.name)
+		}
 	})
 }
 
 func TestTargetLoadHoldsThroughALeadersDeathAndAnOverload(t *testing.T) {
 	require.Contains(t, faults, *faultName)
-	runWorkload(t, 100, *hasBlocks, storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
+	runWorkload(t, computeSize(100, *hasBlocks), storetest.NewUncrashableDisk, func(t *testing.T, w *workload) {
 		// The tests of outages start at the whole load, which takes longer to simulate.
 		start := w.runPhase("all clients start", *recoverySeconds, 0.25)
 		steady := w.runPhase("steady", 1, 1)
