@@ -1,10 +1,9 @@
 package server
 
 import (
-	"iter"
-
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -40,7 +39,7 @@ func estimateReadCost(method *rpc.Descriptor, body []byte) int64 {
 func summarizeCommit(body []byte) (cost, loggedCost int64, transaction uint64) {
 	var operationCount int64
 	loggedSize := len(body)
-	for number, value := range scanFields(body) {
+	for number, value := range protocodec.ScanFields(body) {
 		switch number {
 		case operationsField:
 			operationCount++
@@ -48,7 +47,7 @@ func summarizeCommit(body []byte) (cost, loggedCost int64, transaction uint64) {
 			loggedSize -= len(value)
 		case attemptField:
 			attempt, _ := protowire.ConsumeBytes(value)
-			for number, value := range scanFields(attempt) {
+			for number, value := range protocodec.ScanFields(attempt) {
 				if number == transactionField {
 					transaction, _ = protowire.ConsumeVarint(value)
 				}
@@ -57,17 +56,4 @@ func summarizeCommit(body []byte) (cost, loggedCost int64, transaction uint64) {
 	}
 	return max(operationCount, estimateSizeCost(body)), max(operationCount, estimateSizeCost(body[:loggedSize])),
 		transaction
-}
-
-// scanFields yields each field's number and its encoding after the tag, up to the first malformed one.
-func scanFields(message []byte) iter.Seq2[protowire.Number, []byte] {
-	return func(yield func(protowire.Number, []byte) bool) {
-		for {
-			number, _, size := protowire.ConsumeField(message)
-			if size < 0 || !yield(number, message[protowire.SizeTag(number):size]) {
-				return
-			}
-			message = message[size:]
-		}
-	}
 }
