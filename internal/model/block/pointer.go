@@ -3,6 +3,7 @@ package block
 import (
 	"encoding/binary"
 	"hash/crc32"
+	"runtime"
 
 	"lukechampine.com/blake3"
 
@@ -45,7 +46,21 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 func ComputeCRC(content []byte) uint32 { return ExtendCRC(0, content) }
 
 // ExtendCRC returns the CRC32C of the bytes that produced crc, followed by content.
-func ExtendCRC(crc uint32, content []byte) uint32 { return crc32.Update(crc, castagnoli, content) }
+//
+// On amd64, package crc32 reads three streams 1,344 bytes apart, which the processor does not prefetch. Loading each
+// piece in order first makes content outside the processor's caches 3 times as fast (journal/request-cost.md).
+func ExtendCRC(crc uint32, content []byte) uint32 {
+	const pieceSize, cacheLineSize = 3 * 1344, 64
+	for len(content) > pieceSize {
+		var loaded byte
+		for offset := 0; offset < pieceSize; offset += cacheLineSize {
+			loaded |= content[offset]
+		}
+		runtime.KeepAlive(loaded)
+		crc, content = crc32.Update(crc, castagnoli, content[:pieceSize]), content[pieceSize:]
+	}
+	return crc32.Update(crc, castagnoli, content)
+}
 
 // Pointer references a block and authenticates its content. The zero Pointer is a hole.
 type Pointer struct {
