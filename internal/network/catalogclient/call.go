@@ -97,7 +97,8 @@ func (c *call) runUntil(ctx context.Context, deadline time.Duration) (isAnswered
 
 // runTry sends the request once, unless no leader is found until deadline.
 func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
-	for isSent := false; !isSent; {
+	isSent, err := c.runBypassingTry(ctx)
+	for !isSent {
 		mayUseProxy := c.usesProxies && c.class != 0 && c.proxyFaultCount < maxProxyFaultCount
 		if c.wasProxied = mayUseProxy; mayUseProxy {
 			c.wasProxied, err = c.runProxiedTry(ctx, deadline)

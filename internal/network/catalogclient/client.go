@@ -31,6 +31,7 @@ type Client struct {
 	// essentialGate has the leases, watches and probes, which a refusal of operations must not delay.
 	operationGate, essentialGate *fallbackGate
 	hedger                       *proxyHedger
+	bypass                       *proxyBypass
 	// reads is nil unless the Client is a proxy's own.
 	reads   *readRouter
 	retries *retry.Budget
@@ -61,6 +62,7 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
 	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged, c.operationGate, c.essentialGate)
 	c.hedger = newProxyHedger(c)
+	c.bypass = &proxyBypass{drainTime: scheduler.Now(), suspensionEnd: scheduler.Now()}
 	return c
 }
 
