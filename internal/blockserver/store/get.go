@@ -45,6 +45,8 @@ type ReadRequest struct {
 
 	// isInternal marks a read by the store or a peer, which has no Selection.
 	isInternal bool
+	// returnsWhole reads the whole block, as IsCheck does, but does not look for its segment in the directory.
+	returnsWhole bool
 }
 
 func newInternalRead(class diskqueue.Class) *ReadRequest {
@@ -66,9 +68,9 @@ func (r *blockReader) Read(ctx context.Context, request ReadRequest) (*buffer.Bu
 	return content, err
 }
 
-// ReadWhole is Read with IsCheck, and also returns the block's pointer.
+// ReadWhole is Read of the whole block, whatever is selected, and also returns the block's pointer.
 func (r *blockReader) ReadWhole(ctx context.Context, request ReadRequest) (block.Pointer, *buffer.Buffer, error) {
-	request.IsCheck = true
+	request.returnsWhole = true
 	return r.serveBlock(ctx, request.GetKey(), &request)
 }
 
@@ -209,7 +211,7 @@ func (r *blockReader) readBlock(
 
 // prepareRead reserves memory, and returns the spans to read.
 func (r *ReadRequest) prepareRead(row index.Row) (spans []block.Span, err error) {
-	if r.IsCheck {
+	if r.IsCheck || r.returnsWhole {
 		spans = []block.Span{{Length: row.Pointer.Length}}
 	} else {
 		spans = r.Spans
