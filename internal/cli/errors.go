@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 	"github.com/timbrel-animation/cowstore/internal/mirror"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // Exit codes are part of the interface that scripts depend on.
@@ -95,6 +96,7 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	_, isLocal := errors.AsType[*fs.PathError](err)
 	result, isKnown := failures[code]
 	unknown, isResolvable := errors.AsType[*cowstore.OutcomeUnknownError](err)
+	assignment, _ := errors.AsType[*catalogclient.UnknownAssignmentError](err)
 	conflict, _ := errors.AsType[*cowstore.ConflictError](err)
 	_, isForeignChange := errors.AsType[*mirror.ConflictError](err)
 	switch {
@@ -104,6 +106,11 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{
 			exitOutcomeUnknown,
 			fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction),
+		}
+	case assignment != nil:
+		return failure{
+			exitOutcomeUnknown,
+			"The change may still take effect. To settle it, run: cowstore resolve " + assignment.Call.FormatID(),
 		}
 	case ctx.Err() != nil && code != errcode.OutcomeUnknown:
 		return failure{exitFailure, "The command was interrupted. Run it again to finish."}

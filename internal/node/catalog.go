@@ -160,6 +160,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		ListOtherVoters:      replica.ListOtherVoters,
 		IsLearner:            replica.IsLearner,
 		ListPeerAddresses:    replica.ListPeerAddresses,
+		ListWitnesses:        replica.ListWitnesses,
 		ListCommands:         replica.ListCommands,
 		ListBackupCommands:   replica.ListBackupCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),

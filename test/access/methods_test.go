@@ -37,7 +37,7 @@ var methodsByCallers = map[string]string{
 	"user admin catalog block-server unlisted proxy":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                            `GetWritablePartitions`,
 	"user admin unlisted":                                    `GetStatus ListProxies`,
-	"admin": `GetRevision SetSettings ListServers SetServerState ListStores AddStore SetStoreState
+	"admin": `GetRevision ResolveAssignment SetSettings ListServers SetServerState ListStores AddStore SetStoreState
 		ListPins GetSpaceShares ConfigureVerification GetVerification GetClientLoad
 		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge ListHeldVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy

@@ -93,3 +93,21 @@ func TestArchivedAuditRecordsOutlastEveryDisk(t *testing.T) {
 		require.Equal(t, expected, f.listAuditRecords(recordCount))
 	}
 }
+
+func TestFirstAuditRecordAfterARestoreExplainsTheJump(t *testing.T) {
+	f := startFixture(t, 3)
+	f.MustRun(t, "mkdir", "/before")
+	backupPath := f.downloadBackup()
+	f.destroyCatalog()
+	f.restoreCatalog(backupPath)
+	f.MustRun(t, "mkdir", "/after")
+	var records []struct {
+		Sequence       uint64
+		Action, Detail string
+	}
+	f.RunJSON(t, &records, "audit")
+	require.Len(t, records, 4)
+	require.Equal(t, "BeginEra", records[2].Action)
+	require.Equal(t, fmt.Sprint("previous_sequence:", records[1].Sequence), records[2].Detail)
+	require.Equal(t, records[2].Sequence+1, records[3].Sequence)
+}

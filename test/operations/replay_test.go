@@ -185,6 +185,7 @@ func (f *fixture) runEveryCommand() {
 	expiring := callCatalog(f, protocol.OpenLease, &protocol.ClientInfo{})
 	transaction, _ := block.LeaseID(expiring.Lease).Transactions()
 	f.MustFail(f.t, exitRefused, "resolve", fmt.Sprint(uint64(transaction)))
+	f.MustFail(f.t, exitRefused, "resolve", "1-1")
 	runCommands(
 		"config set retention=1h", "user add alice --output DIRECTORY/alice.toml",
 		"grant alice write /show", "quota set /show 1GiB",

@@ -4,12 +4,18 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // addAdmin returns the path of the new administrator's configuration.
@@ -95,4 +101,45 @@ func TestForcedRestoreAdoptsRevocationsOnceTheServersReturn(t *testing.T) {
 	for _, path := range []string{f.AdminConfigPath(), addedPath} {
 		require.Contains(t, f.MustFail(t, exitRefused, "user", "ls", "--config", path), "are revoked")
 	}
+}
+
+func TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer(t *testing.T) {
+	f := startFixture(t, 3)
+	f.MustRun(t, "user", "add", "reader", "--output", filepath.Join(t.TempDir(), "reader.toml"))
+	f.MustRun(t, "grant", "reader", "read", "/")
+	f.addAdmin("first")
+	configPath, backupPath, servers := f.addAdmin("second"), f.downloadBackup(), f.listNodes(blockServerRole)
+	waitUntil(t, "every server is a witness", func() bool { return f.countWitnesses(servers[0]) == len(servers) })
+	f.killNodes(servers[:2]...)
+	f.MustRun(t, "grant", "reader", "write", "/show")
+	var commands sync.WaitGroup
+	for _, arguments := range [][]string{{"user", "revoke", "first"}, {"grant", "reader", "none", "/secret"}} {
+		commands.Go(func() {
+			result := f.Run(t, arguments...)
+			assert.Equal(t, exitFailure, result.ExitCode)
+			assert.Contains(t, result.Stderr, "the change is in effect")
+			assert.Contains(t, result.Stderr, servers[0].Name)
+		})
+	}
+	commands.Wait()
+
+	f.startNodes(servers[1])
+	f.MustRun(t, "user", "revoke", "second")
+	f.destroyCatalog()
+	f.killNodes(servers[2])
+	f.startNodes(servers[0])
+	restore := f.newRestoreArguments(backupPath)
+	waitUntil(t, "the restore succeeds", func() bool { return f.Run(t, restore...).ExitCode == 0 })
+	f.startNodes(f.listNodes(catalogRole)...)
+	require.Contains(t, f.MustFail(t, exitRefused, "user", "ls", "--config", configPath), "are revoked")
+}
+
+// countWitnesses returns the number in the membership that server has stored.
+func (f *fixture) countWitnesses(server devcluster.Node) int {
+	cluster, err := connection.Open(f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client, clustertest.Timeout)
+	require.NoError(f.t, err)
+	defer cluster.Close()
+	stored, _ := protocol.SyncWitness.Call(f.t.Context(), cluster.Caller, server.Address, &protocol.SyncWitnessRequest{})
+	membership, _ := new(consensuspb.Membership).SelectNewest(stored.GetRecord())
+	return len(membership.GetWitnesses())
 }

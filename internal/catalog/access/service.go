@@ -4,6 +4,7 @@ package access
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
@@ -24,6 +25,8 @@ const InitialAdminName = "admin"
 type Service struct {
 	// WaitForAuthorizedWork returns once the entries that were authorized outside the log before the call are applied.
 	WaitForAuthorizedWork func(context.Context)
+	// WaitUntilSaved returns nil once list would outlast a restore, or after a timeout the witnesses that lack it.
+	WaitUntilSaved func(ctx context.Context, list *protocol.RevocationList) []string
 
 	database  *state.Database
 	authority auth.KeyPair
@@ -33,7 +36,10 @@ type Service struct {
 
 // NewService returns the service of one catalog replica. authority is zero in an insecure cluster.
 func NewService(database *state.Database, authority auth.KeyPair) *Service {
-	return &Service{database: database, authority: authority, WaitForAuthorizedWork: func(context.Context) {}}
+	return &Service{
+		database: database, authority: authority, WaitForAuthorizedWork: func(context.Context) {},
+		WaitUntilSaved: func(context.Context, *protocol.RevocationList) []string { return nil },
+	}
 }
 
 // RegisterHandlers adds the service's methods to mux.
@@ -96,13 +102,36 @@ func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.U
 	})
 }
 
-func (s *Service) revokeUser(ctx context.Context, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
-	defer s.WaitForAuthorizedWork(ctx)
-	return revokeUserCommand.Propose(ctx, s.database, request)
+func (s *Service) revokeUser(ctx context.Context, request *protocol.RevokeUserRequest) (*protocol.AccessChange, error) {
+	_, err := revokeUserCommand.Propose(ctx, s.database, request)
+	return s.finishChange(ctx, err, func(reader state.Reader) *protocol.RevocationList {
+		return &protocol.RevocationList{CredentialIds: OmitRestoreRevocations(loadRevocations(reader)).CredentialIds}
+	})
+}
+
+// finishChange follows a command that returned err, and may have added the result of loadLosses to the revocations.
+func (s *Service) finishChange(
+	ctx context.Context, err error, loadLosses func(state.Reader) *protocol.RevocationList,
+) (*protocol.AccessChange, error) {
+	if s.WaitForAuthorizedWork(ctx); err != nil {
+		return nil, err
+	}
+	var losses *protocol.RevocationList
+	err = s.database.ReadLocal(func(reader state.Reader) error {
+		losses = loadLosses(reader)
+		return nil
+	})
+	if err != nil {
+		return nil, errcode.OutcomeUnknown.Errorf("read the revocations after the change: %s", err.Error())
+	}
+	if proto.Size(losses) == 0 {
+		return &protocol.AccessChange{}, nil
+	}
+	return &protocol.AccessChange{UnsavedWitnesses: s.WaitUntilSaved(ctx, losses)}, nil
 }
 
 // SetGrant sets a user's level for a whole subtree.
-func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantRequest) (*protocol.Empty, error) {
+func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantRequest) (*protocol.AccessChange, error) {
 	path, err := limits.CleanPath(request.Grant.GetPath())
 	if err != nil {
 		return nil, err
@@ -111,8 +140,15 @@ func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantReques
 		return nil, errcode.InvalidArgument.Errorf("grant has the unknown level=%d", level)
 	}
 	request.Grant.Path = path
-	defer s.WaitForAuthorizedWork(ctx)
-	return setGrantCommand.Propose(ctx, s.database, request)
+	_, err = setGrantCommand.Propose(ctx, s.database, request)
+	return s.finishChange(ctx, err, func(reader state.Reader) *protocol.RevocationList {
+		credentialID := users.Get(reader, newUserKey(request.Name)).GetCredentialId()
+		isUnaffected := func(restriction *protocol.Restriction) bool {
+			return restriction.CredentialId != credentialID || request.Grant.Level == protocol.Grant_WRITE
+		}
+		restrictions := OmitRestoreRevocations(loadRevocations(reader)).Restrictions
+		return &protocol.RevocationList{Restrictions: slices.DeleteFunc(restrictions, isUnaffected)}
+	})
 }
 
 // listRevocations answers after a read barrier, so that a block server never keeps polling a partitioned replica.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -49,10 +50,13 @@ type Survey struct {
 	// of feature.Level1 is raised to feature.MinLevel.
 	level      feature.Level
 	scheduler  sched.Scheduler
+	startTime  time.Time
 	membership *consensuspb.Membership
 	// isPolled is keyed by address, and witnessStates by name.
 	isPolled      map[string]bool
 	witnessStates map[string]*protocol.WitnessState
+	// silentNames are those of the witnesses that have reported only their record.
+	silentNames []string
 }
 
 // SurveyServers polls the block servers of the state, and the witnesses of the newest membership that any of them has.
@@ -67,7 +71,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 	s := &Survey{
 		SilentAddresses: []string{}, scheduler: c.Scheduler, client: c.Client, membership: metadata.Membership,
 		level: max(level, feature.MinLevel), isPolled: map[string]bool{},
-		witnessStates: map[string]*protocol.WitnessState{},
+		witnessStates: map[string]*protocol.WitnessState{}, startTime: c.Scheduler.WallTime(),
 	}
 	addresses := listAddresses(servers)
 	for hasNewAnswers := true; hasNewAnswers; hasNewAnswers = s.pollServers(ctx, addresses) > 0 {
@@ -134,6 +138,7 @@ func (s *Survey) addAnswer(answer *serverAnswer) {
 	s.Revocations = access.MergeRevocations(s.Revocations, access.OmitRestoreRevocations(answer.revocations))
 	if answer.revision == nil || answer.revocations == nil {
 		s.SilentAddresses = append(s.SilentAddresses, answer.address)
+		s.silentNames = append(s.silentNames, answer.witness.GetName())
 	}
 	var err error
 	if s.membership, err = s.membership.SelectNewest(record); err == nil {
@@ -147,7 +152,7 @@ func (s *Survey) checkMajorities() error {
 			silentCount, s.ServerCount, strings.Join(s.SilentAddresses[:min(silentCount, maxNamedServerCount)], ", "))
 	}
 	missing := s.membership.ListMissingWitnesses(func(name string) bool {
-		return s.witnessStates[name].GetRecord() != nil
+		return s.witnessStates[name].GetRecord() != nil && !slices.Contains(s.silentNames, name)
 	})
 	if len(missing) > 0 {
 		return errcode.Unreachable.Errorf("half or more of the catalog's witnesses are silent or empty: %s",
@@ -180,7 +185,7 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)
 		tx.RaiseLevel(s.level)
-		audit.SkipToEra(tx, block.GetEra(index))
+		audit.BeginEra(tx, block.GetEra(index), s.startTime)
 	})
 }
 

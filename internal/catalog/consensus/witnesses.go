@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -79,9 +80,12 @@ func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
 	return r.node.ListCommands(baseIndex, state.EncodeNoOp(), slices.Concat(starts...)...)
 }
 
+// ListWitnesses returns those of the newest membership. The caller must not modify them.
+func (r *Replica) ListWitnesses() []*consensuspb.Witness { return r.getMembership().GetWitnesses() }
+
 // listWitnessAddresses returns the first block servers if the membership lists no witness, as at feature level 1.
 func (r *Replica) listWitnessAddresses() (addresses []string, err error) {
-	for _, witness := range r.getMembership().GetWitnesses() {
+	for _, witness := range r.ListWitnesses() {
 		addresses = append(addresses, witness.Address)
 	}
 	if len(addresses) > 0 {

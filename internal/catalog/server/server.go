@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/credits"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
@@ -65,6 +66,8 @@ type Options struct {
 	ListCommands, ListBackupCommands func(baseIndex uint64) ([][]byte, error)
 	// ListPeerAddresses returns those of the other replicas and the witnesses. It may be nil.
 	ListPeerAddresses func() []string
+	// ListWitnesses is that of consensus.Replica. It may be nil.
+	ListWitnesses func() []*consensuspb.Witness
 	// ListOtherVoters, IsLearner and HasQuarantinedState are those of statecheck.Options.
 	IsLearner           func(name string) bool
 	ListOtherVoters     func() []*protocol.CatalogReplica
@@ -247,6 +250,7 @@ func New(options Options) *Server {
 		Caller:         options.Caller,
 	})
 	server.Access.WaitForAuthorizedWork = server.Combiner.WaitForProposals
+	server.Access.WaitUntilSaved = server.waitUntilSaved
 	server.tasks = []*leaderTask{
 		newLeaderTask("epoch", server.Catalog.RunLeader),
 		newLeaderTask("placement", server.Placement.RunLeader),
@@ -287,6 +291,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
 	rpc.Handle(mux, protocol.GetSavedRevocations, s.listLoggedRevocations)
 	rpc.Handle(mux, protocol.GetRevision, s.getRevision)
+	rpc.Handle(mux, protocol.ResolveAssignment, s.Database.ResolveAssignment)
 	mux.Wrap(decodeStartRevision)
 	mux.Wrap(s.admission.wrapHandler)
 	// It wraps the administrative handlers, so it follows them.

@@ -86,3 +86,25 @@ func TestResentAccessChangesDoNotRevertLaterOnes(t *testing.T) {
 		require.Empty(t, user.Grants)
 	})
 }
+
+func TestUnansweredAssignmentIsResolved(t *testing.T) {
+	runCluster(t, nil, func(t *testing.T, cluster *memorycluster.Cluster) {
+		ctx, cancel := context.WithCancel(t.Context())
+		caller := &responseDroppingCaller{newAdminCaller(cluster), protocol.SetSettings.Descriptor, cancel}
+		client := cluster.NewCatalogClient(caller, time.Hour)
+		request := &protocol.SetSettingsRequest{Assignments: []string{"retention=7h"}}
+		_, err := catalogclient.CallAssignment(ctx, client, protocol.SetSettings, request)
+		require.ErrorIs(t, err, errcode.OutcomeUnknown)
+		var unknown *catalogclient.UnknownAssignmentError
+		require.ErrorAs(t, err, &unknown)
+		call := protocol.ParseAssignmentID(unknown.Call.FormatID())
+		_, err = catalogclient.Call(t.Context(), client, protocol.ResolveAssignment, call)
+		require.NoError(t, err)
+
+		call.Nonce++
+		_, err = catalogclient.Call(t.Context(), client, protocol.ResolveAssignment, call)
+		require.ErrorIs(t, err, errcode.Aborted)
+		_, err = catalogclient.Call(t.Context(), client, protocol.SetSettings.WithPayload(call.EncodePayload()), request)
+		require.ErrorIs(t, err, errcode.Aborted, "a delayed try")
+	})
+}

@@ -46,10 +46,10 @@ func (c Command[Request, Response]) registerGuarded(
 	machine.handlers[c.id] = func(tx *Tx, encoded []byte) result {
 		var response *Response
 		var isDuplicate bool
-		startRevision, encoded := c.cutStartRevision(encoded)
+		call, encoded := c.cutCall(encoded)
 		err := tx.Try(func() error {
 			return machine.applyChecked(func() (err error) {
-				if isDuplicate, err = c.recordAssignment(tx, startRevision, encoded); isDuplicate || err != nil {
+				if isDuplicate, err = c.recordAssignment(tx, call, encoded); isDuplicate || err != nil {
 					response = new(Response)
 					return err
 				}
@@ -72,8 +72,8 @@ func (c Command[Request, Response]) registerGuarded(
 func (c Command[Request, Response]) Replay(tx *Tx, entry []byte, apply func(*Tx, *Request) (*Response, error)) {
 	if len(entry) > 0 && entry[0] == c.id {
 		_ = tx.Try(func() error { // A refused command has no effect.
-			startRevision, encoded := c.cutStartRevision(entry[1:])
-			isDuplicate, err := c.recordAssignment(tx, startRevision, encoded)
+			call, encoded := c.cutCall(entry[1:])
+			isDuplicate, err := c.recordAssignment(tx, call, encoded)
 			if !isDuplicate && err == nil {
 				_, err = apply(tx, decodeCommand[Request](encoded))
 			}
@@ -104,7 +104,7 @@ func (c Command[Request, Response]) Propose(
 	} else if isDuplicate {
 		return new(Response), nil
 	}
-	entry = c.insertStartRevision(ctx, database, entry)
+	entry = c.insertCall(ctx, database, entry)
 	if prefetch := database.machine.prefetcher.handlers[c.id]; prefetch != nil && len(entry) >= largeCommandSize {
 		// Replication takes less time than this, and so the applier would do most of it.
 		prefetch(entry[1:])

@@ -38,7 +38,7 @@ func newAssignmentFixture(t *testing.T) assignmentFixture {
 // startRequest returns the context of every try of a new request.
 func (f assignmentFixture) startRequest() context.Context {
 	revision, _ := f.machine.GetApplied()
-	return WithStartRevision(f.t.Context(), revision)
+	return WithAssignmentCall(f.t.Context(), &protocol.AssignmentCall{StartRevision: revision})
 }
 
 // assignValue returns the counter afterwards.
@@ -87,4 +87,25 @@ func TestTryThatOutlastsTheRecordedAssignmentsHasAnUnknownOutcome(t *testing.T) 
 		require.Equal(t, maxAssignmentCount, rowCount)
 		return nil
 	}))
+}
+
+func TestResolvedCallKeepsItsOutcome(t *testing.T) {
+	f := newAssignmentFixture(t)
+	revision, _ := f.machine.GetApplied()
+	applied := &protocol.AssignmentCall{StartRevision: revision, Nonce: 1}
+	delayed := &protocol.AssignmentCall{StartRevision: revision, Nonce: 2}
+	f.requireAssignment(WithAssignmentCall(t.Context(), applied), 1, 1)
+	f.requireAssignment(f.startRequest(), 2, 2)
+	for range 2 {
+		_, err := f.database.ResolveAssignment(t.Context(), applied)
+		require.NoError(t, err)
+		_, err = f.database.ResolveAssignment(t.Context(), delayed)
+		require.ErrorIs(t, err, errcode.Aborted)
+		f.requireAssignment(WithAssignmentCall(t.Context(), applied), 1, 2)
+		stored, err := f.assignValue(WithAssignmentCall(t.Context(), delayed), 1)
+		require.ErrorIs(t, err, errcode.Aborted)
+		require.EqualValues(t, 2, stored)
+	}
+	_, err := f.database.ResolveAssignment(t.Context(), &protocol.AssignmentCall{StartRevision: 1 << 50, Nonce: 1})
+	require.ErrorIs(t, err, errcode.InvalidArgument)
 }

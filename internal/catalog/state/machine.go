@@ -132,6 +132,7 @@ func Open(options Options) (*Machine, error) {
 	}
 	machine.discardEvents()
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
+	resolveAssignmentCommand.Register(machine, applyResolveAssignment)
 	machine.registerBatchCommand()
 	machine.adjustPrefetch()
 	return machine, nil

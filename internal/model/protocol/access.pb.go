@@ -335,6 +335,107 @@ func (x *SetGrantRequest) GetGrant() *Grant {
 	return nil
 }
 
+// AccessChange is the result of a call that has taken effect.
+type AccessChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If not empty, too few witnesses have saved a loss of access for it to outlast a restore, and these have not.
+	UnsavedWitnesses []string `protobuf:"bytes,1,rep,name=unsaved_witnesses,json=unsavedWitnesses,proto3" json:"unsaved_witnesses,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *AccessChange) Reset() {
+	*x = AccessChange{}
+	mi := &file_internal_model_protocol_access_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccessChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccessChange) ProtoMessage() {}
+
+func (x *AccessChange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_access_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccessChange.ProtoReflect.Descriptor instead.
+func (*AccessChange) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AccessChange) GetUnsavedWitnesses() []string {
+	if x != nil {
+		return x.UnsavedWitnesses
+	}
+	return nil
+}
+
+// AssignmentCall identifies the tries of one administrative request that sets a value.
+type AssignmentCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision before the first try.
+	StartRevision uint64 `protobuf:"varint,1,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	// Random. It is 0 below feature level 3, and from clients of v0.3.0.
+	Nonce         uint64 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AssignmentCall) Reset() {
+	*x = AssignmentCall{}
+	mi := &file_internal_model_protocol_access_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AssignmentCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AssignmentCall) ProtoMessage() {}
+
+func (x *AssignmentCall) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_access_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AssignmentCall.ProtoReflect.Descriptor instead.
+func (*AssignmentCall) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *AssignmentCall) GetStartRevision() uint64 {
+	if x != nil {
+		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *AssignmentCall) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
 // KeyPair is PEM-encoded. It is empty in an insecure cluster.
 type KeyPair struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -346,7 +447,7 @@ type KeyPair struct {
 
 func (x *KeyPair) Reset() {
 	*x = KeyPair{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -358,7 +459,7 @@ func (x *KeyPair) String() string {
 func (*KeyPair) ProtoMessage() {}
 
 func (x *KeyPair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -371,7 +472,7 @@ func (x *KeyPair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyPair.ProtoReflect.Descriptor instead.
 func (*KeyPair) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyPair) GetCertificate() string {
@@ -400,7 +501,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +513,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +526,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ListRevocationsRequest) GetFingerprint() uint64 {
@@ -459,7 +560,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +572,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +585,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RevocationList) GetCredentialIds() []uint64 {
@@ -539,7 +640,7 @@ type IdentityList struct {
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +652,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +665,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IdentityList) GetFingerprint() uint64 {
@@ -622,7 +723,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +735,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +748,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Restriction) GetCredentialId() uint64 {
@@ -688,7 +789,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -700,7 +801,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -713,7 +814,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Quota) GetPath() string {
@@ -761,7 +862,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -773,7 +874,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -786,7 +887,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -815,7 +916,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +928,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +941,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditRecord) GetSequence() uint64 {
@@ -903,7 +1004,7 @@ type ListAuditRecordsRequest struct {
 
 func (x *ListAuditRecordsRequest) Reset() {
 	*x = ListAuditRecordsRequest{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -915,7 +1016,7 @@ func (x *ListAuditRecordsRequest) String() string {
 func (*ListAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -928,7 +1029,7 @@ func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListAuditRecordsRequest) GetAfterSequence() uint64 {
@@ -956,7 +1057,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1069,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1082,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{14}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AuditPage) GetRecords() []*AuditRecord {
@@ -1009,7 +1110,7 @@ type AuditSequenceList struct {
 
 func (x *AuditSequenceList) Reset() {
 	*x = AuditSequenceList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +1122,7 @@ func (x *AuditSequenceList) String() string {
 func (*AuditSequenceList) ProtoMessage() {}
 
 func (x *AuditSequenceList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +1135,7 @@ func (x *AuditSequenceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSequenceList.ProtoReflect.Descriptor instead.
 func (*AuditSequenceList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{15}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditSequenceList) GetSequences() []uint64 {
@@ -1074,7 +1175,12 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"L\n" +
 	"\x0fSetGrantRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
-	"\x05grant\x18\x02 \x01(\v2\x0f.cowstore.GrantR\x05grant\"=\n" +
+	"\x05grant\x18\x02 \x01(\v2\x0f.cowstore.GrantR\x05grant\";\n" +
+	"\fAccessChange\x12+\n" +
+	"\x11unsaved_witnesses\x18\x01 \x03(\tR\x10unsavedWitnesses\"M\n" +
+	"\x0eAssignmentCall\x12%\n" +
+	"\x0estart_revision\x18\x01 \x01(\x04R\rstartRevision\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"=\n" +
 	"\aKeyPair\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"\x91\x01\n" +
@@ -1147,7 +1253,7 @@ func file_internal_model_protocol_access_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_model_protocol_access_proto_goTypes = []any{
 	(Grant_Level)(0),                // 0: cowstore.Grant.Level
 	(*Grant)(nil),                   // 1: cowstore.Grant
@@ -1155,29 +1261,31 @@ var file_internal_model_protocol_access_proto_goTypes = []any{
 	(*UserList)(nil),                // 3: cowstore.UserList
 	(*RevokeUserRequest)(nil),       // 4: cowstore.RevokeUserRequest
 	(*SetGrantRequest)(nil),         // 5: cowstore.SetGrantRequest
-	(*KeyPair)(nil),                 // 6: cowstore.KeyPair
-	(*ListRevocationsRequest)(nil),  // 7: cowstore.ListRevocationsRequest
-	(*RevocationList)(nil),          // 8: cowstore.RevocationList
-	(*IdentityList)(nil),            // 9: cowstore.IdentityList
-	(*Restriction)(nil),             // 10: cowstore.Restriction
-	(*Quota)(nil),                   // 11: cowstore.Quota
-	(*QuotaList)(nil),               // 12: cowstore.QuotaList
-	(*AuditRecord)(nil),             // 13: cowstore.AuditRecord
-	(*ListAuditRecordsRequest)(nil), // 14: cowstore.ListAuditRecordsRequest
-	(*AuditPage)(nil),               // 15: cowstore.AuditPage
-	(*AuditSequenceList)(nil),       // 16: cowstore.AuditSequenceList
-	nil,                             // 17: cowstore.IdentityList.KeptBytesByWriterEntry
+	(*AccessChange)(nil),            // 6: cowstore.AccessChange
+	(*AssignmentCall)(nil),          // 7: cowstore.AssignmentCall
+	(*KeyPair)(nil),                 // 8: cowstore.KeyPair
+	(*ListRevocationsRequest)(nil),  // 9: cowstore.ListRevocationsRequest
+	(*RevocationList)(nil),          // 10: cowstore.RevocationList
+	(*IdentityList)(nil),            // 11: cowstore.IdentityList
+	(*Restriction)(nil),             // 12: cowstore.Restriction
+	(*Quota)(nil),                   // 13: cowstore.Quota
+	(*QuotaList)(nil),               // 14: cowstore.QuotaList
+	(*AuditRecord)(nil),             // 15: cowstore.AuditRecord
+	(*ListAuditRecordsRequest)(nil), // 16: cowstore.ListAuditRecordsRequest
+	(*AuditPage)(nil),               // 17: cowstore.AuditPage
+	(*AuditSequenceList)(nil),       // 18: cowstore.AuditSequenceList
+	nil,                             // 19: cowstore.IdentityList.KeptBytesByWriterEntry
 }
 var file_internal_model_protocol_access_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Grant.level:type_name -> cowstore.Grant.Level
 	1,  // 1: cowstore.User.grants:type_name -> cowstore.Grant
 	2,  // 2: cowstore.UserList.users:type_name -> cowstore.User
 	1,  // 3: cowstore.SetGrantRequest.grant:type_name -> cowstore.Grant
-	10, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
-	9,  // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
-	17, // 6: cowstore.IdentityList.kept_bytes_by_writer:type_name -> cowstore.IdentityList.KeptBytesByWriterEntry
-	11, // 7: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
-	13, // 8: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
+	12, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
+	11, // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
+	19, // 6: cowstore.IdentityList.kept_bytes_by_writer:type_name -> cowstore.IdentityList.KeptBytesByWriterEntry
+	13, // 7: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
+	15, // 8: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1190,16 +1298,16 @@ func file_internal_model_protocol_access_proto_init() {
 	if File_internal_model_protocol_access_proto != nil {
 		return
 	}
-	file_internal_model_protocol_access_proto_msgTypes[6].OneofWrappers = []any{}
-	file_internal_model_protocol_access_proto_msgTypes[10].OneofWrappers = []any{}
-	file_internal_model_protocol_access_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[8].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_access_proto_rawDesc), len(file_internal_model_protocol_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

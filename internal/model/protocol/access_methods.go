@@ -12,8 +12,8 @@ var (
 	// AddUser is idempotent for one credential ID.
 	AddUser    = rpc.NewMethod[User, KeyPair](140, "AddUser", rpc.RoleAdmin)
 	ListUsers  = rpc.NewMethod[Empty, UserList](141, "ListUsers", rpc.RoleAdmin)
-	RevokeUser = rpc.NewMethod[RevokeUserRequest, Empty](142, "RevokeUser", rpc.RoleAdmin)
-	SetGrant   = rpc.NewMethod[SetGrantRequest, Empty](143, "SetGrant", rpc.RoleAdmin)
+	RevokeUser = rpc.NewMethod[RevokeUserRequest, AccessChange](142, "RevokeUser", rpc.RoleAdmin)
+	SetGrant   = rpc.NewMethod[SetGrantRequest, AccessChange](143, "SetGrant", rpc.RoleAdmin)
 	// RenewCertificate issues a new key and certificate with the caller's own identity.
 	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144,
 		"RenewCertificate", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer, rpc.KindProxy)

@@ -702,8 +702,10 @@ func (x *ReadBackupResponse) GetMissingAuditRanges() []*AuditRange {
 }
 
 type Revision struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Only GetRevision sets it, from feature level 3 on.
+	FeatureLevel  uint32 `protobuf:"varint,2,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,13 @@ func (*Revision) Descriptor() ([]byte, []int) {
 func (x *Revision) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *Revision) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -870,9 +879,10 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"\\\n" +
 	"\x12ReadBackupResponse\x12F\n" +
-	"\x14missing_audit_ranges\x18\x01 \x03(\v2\x14.cowstore.AuditRangeR\x12missingAuditRanges\"&\n" +
+	"\x14missing_audit_ranges\x18\x01 \x03(\v2\x14.cowstore.AuditRangeR\x12missingAuditRanges\"K\n" +
 	"\bRevision\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"\x99\x01\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
+	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\"\x99\x01\n" +
 	"\x16WriteBackupCopyRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
