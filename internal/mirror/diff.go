@@ -34,6 +34,9 @@ func (p entryPair) isUnchanged() bool {
 		p.old.ModifiedTime == p.new.ModifiedTime
 }
 
+// isDifference is false for a pair that is listed only because its entries have changed, or were examined.
+func (p entryPair) isDifference() bool { return !p.isUnchanged() || p.old.Path != p.new.Path }
+
 // hasSameAttributes ignores the times.
 func hasSameAttributes(first, second *entry) bool {
 	return first.Mode == second.Mode &&

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"path"
@@ -59,13 +60,12 @@ func (p *publisher) listReplacement(ctx context.Context) ([]entryPair, error) {
 	var top string
 	for _, pair := range p.pairs {
 		for _, changed := range [...]*entry{pair.old, pair.new} {
-			if changed != nil && top == "" {
-				top = changed.Path
-			} else if changed != nil {
-				top = limits.FindCommonAncestor(top, changed.Path)
+			if changed != nil && pair.isDifference() {
+				top = limits.FindCommonAncestor(cmp.Or(top, changed.Path), changed.Path)
 			}
 		}
 	}
+	top = cmp.Or(top, p.options.Path)
 	p.options.Logger.Info("replacing a directory that has too many changes for one commit", "path", top)
 	pairs, err := p.listAdditions(ctx, p.target, top)
 	if err != nil {

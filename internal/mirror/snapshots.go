@@ -73,7 +73,7 @@ func (m *Mirror) surveySnapshots(ctx context.Context, state *protocol.MirrorStat
 		}
 		switch copied := cmp.Or(byOrigin[snapshotOrigin{original.Id, original.CreatedTime}],
 			byOrigin[snapshotOrigin{original.SourceId, original.CreatedTime}]); {
-		case strings.HasPrefix(original.Name, positionPrefix):
+		case isPosition(original.Name):
 			if strings.HasPrefix(original.Name, prefix) && original.Path == m.options.Path &&
 				original.Revision < state.Position.GetRevision() {
 				survey.unusedPositions = append(survey.unusedPositions, original)
@@ -159,3 +159,5 @@ func (m *Mirror) removePositions(ctx context.Context, positions []*protocol.Snap
 			})
 	}
 }
+
+func isPosition(snapshotName string) bool { return strings.HasPrefix(snapshotName, positionPrefix) }

@@ -90,7 +90,7 @@ func (m *Mirror) measureBacklog(ctx context.Context, state *protocol.MirrorState
 	oldestTime := changes.now
 	// An expired log tells nothing, so the plan decides whether anything has changed.
 	for _, pair := range planned.pairs {
-		if changes.firstTime != 0 && (!pair.isUnchanged() || pair.old.Path != pair.new.Path) {
+		if changes.firstTime != 0 && pair.isDifference() {
 			oldestTime = min(changes.firstTime, changes.now-1)
 		}
 	}

@@ -253,6 +253,9 @@ func (s *step) copyFamily(
 	byteCount := plan.CountBytes()
 	remainingBytes.Add(max(byteCount, minContentSize) - estimateSize(transfer.contents))
 	copies, err := plan.Copy(ctx, upload, family, func(count int64) { remainingBytes.Add(-count) })
+	if err != nil {
+		return nil, err
+	}
 	attributes := &protocol.AttributeChanges{SetExtendedAttributes: []*protocol.ExtendedAttribute{{
 		Name: uploadedBytesAttribute, Value: strconv.AppendInt(nil, byteCount/int64(len(transfer.contents)), 10),
 	}}}
@@ -262,7 +265,7 @@ func (s *step) copyFamily(
 			Kind: &protocol.Operation_Write{Write: newWrite(copies[needed.root].Encode(), transfer.base)},
 		})
 	}
-	return operations, err
+	return operations, nil
 }
 
 // newWrite takes a base that may be nil.
