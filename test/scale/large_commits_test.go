@@ -17,8 +17,8 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-// BenchmarkLargeCommitBurst reports the latency of small commits and lookups, through proxies, while 64 clients each
-// commit 10,000 clones at once.
+// BenchmarkLargeCommitBurst reports the latency of small commits and lookups, through proxies, beside one commit of
+// 10,000 clones in each second, and while 64 clients each make one at once.
 func BenchmarkLargeCommitBurst(b *testing.B) {
 	const largeCommitCount, fileCount = 64, limits.MaxOperationsPerCommit
 	cluster := clustertest.Start(b, devcluster.Options{CatalogCount: 3, BlockServerCount: 3, ProxyCount: 2})
@@ -48,7 +48,15 @@ func BenchmarkLargeCommitBurst(b *testing.B) {
 			return 0, err
 		},
 	}
+	measureLatency(b, "warmup", workload, func() { time.Sleep(2 * time.Second) })
 	measureLatency(b, "control", workload, func() { time.Sleep(*loadDuration) })
+	measureLatency(b, "single", workload, func() {
+		for index := range int(*loadDuration / time.Second) {
+			nextTime := time.Now().Add(time.Second)
+			require.NoError(b, cloneFiles(clients[clientCount], fmt.Sprint("/single/", index), fileCount))
+			time.Sleep(time.Until(nextTime))
+		}
+	})
 	measureLatency(b, "burst", workload, func() {
 		var group errgroup.Group
 		for index, client := range clients[clientCount:] {

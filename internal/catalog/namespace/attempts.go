@@ -62,6 +62,14 @@ func decideAttempt(
 	additionalTransactions []uint64,
 	execute func() *protocol.CommitResult,
 ) (*protocol.CommitResult, error) {
+	return decideEncodedAttempt(tx, user, attempt, additionalTransactions, nil, execute)
+}
+
+// decideEncodedAttempt is decideAttempt with the row of results that a success of execute has, or with nil.
+func decideEncodedAttempt(
+	tx *state.Tx, user string, attempt *protocol.Attempt, additionalTransactions []uint64, encodedRow []byte,
+	execute func() *protocol.CommitResult,
+) (*protocol.CommitResult, error) {
 	owner, outcome := checkAttempt(tx, user, attempt)
 	if !outcome.isUndecided() {
 		return outcome.Result, outcome.Err
@@ -81,7 +89,12 @@ func decideAttempt(
 		}
 		owner.closeTransactions(append([]uint64{attempt.Transaction}, additionalTransactions...)...)
 	}
-	owner.cacheResult(tx, attempt, result)
+	if result.Refusal == nil && encodedRow != nil {
+		results.PutEncoded(tx, state.NewKey(attempt.Transaction), encodedRow)
+		owner.save(tx)
+	} else {
+		owner.cacheResult(tx, attempt, result)
+	}
 	return result, nil
 }
 

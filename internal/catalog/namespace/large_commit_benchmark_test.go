@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -18,11 +19,17 @@ import (
 // commits wait for that long.
 func BenchmarkLargestCommit(b *testing.B) {
 	const directory = "/show/sequence/shot"
-	for _, kind := range []string{"clone", "create", "patch", "rename"} {
+	for _, kind := range []string{"clone", "clone-beside-mounts", "create", "patch", "rename"} {
 		b.Run(kind, func(b *testing.B) {
 			alice := newBenchmarkClient(b)
 			alice.createFiles(directory, limits.MaxOperationsPerCommit)
 			files := alice.listPages(alice.ListDirectory, directory)
+			if kind == "clone-beside-mounts" {
+				alice.machine.SetGuard(func(tx *state.Tx, _, _ any) error {
+					AppendChangedKeys(nil, tx)
+					return nil
+				})
+			}
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
 			var applierTime time.Duration
@@ -36,7 +43,7 @@ func BenchmarkLargestCommit(b *testing.B) {
 				operations := make([]*protocol.Operation, len(files))
 				for index, file := range files {
 					switch path := fmt.Sprintf("%s-%d/frame-%d", directory, commitCount, index); kind {
-					case "clone":
+					case "clone", "clone-beside-mounts":
 						operations[index] = newClone(file.Path, path, 0)
 					case "create":
 						operations[index] = newCreate(path, 1)

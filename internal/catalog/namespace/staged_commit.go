@@ -43,8 +43,12 @@ func runStagedCommit(body *state.Tx, command *catalogpb.Commit) state.LinkFunc[p
 	editor.beginDeferral()
 	files, err := editor.executeOperations(request, true)
 	editor.limitDeferral()
+	// If the encoding fails, so does that of the link.
+	encodedRow, _ := (&catalogpb.Result{
+		Attempt: request.Attempt.Number, Result: &protocol.CommitResult{Files: files},
+	}).MarshalVT()
 	return func(tx *state.Tx, copyWrites func()) (*protocol.CommitResult, error) {
-		return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
+		return decideEncodedAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, encodedRow,
 			func() *protocol.CommitResult {
 				if err == nil {
 					err = tx.Try(func() error {

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,9 +22,14 @@ type preparation struct {
 	done  chan struct{}
 	reads *readSet
 	// writes has the positions in reads.writes of each key's last write.
-	writes []position
+	writes []hashedWrite
 	// body is nil if execute has failed.
 	body any
+}
+
+type hashedWrite struct {
+	address position
+	hash    uint64
 }
 
 // staging is a Machine's part of StagedCommand.
@@ -66,9 +72,10 @@ func newPreparation(link *statepb.Link, ids Counter, runBody func(*Tx) any) *pre
 		ids.Set(tx, link.LastId)
 		body := runBody(tx)
 		for _, address := range tx.output.scanSlots {
-			p.writes = append(p.writes, address)
+			key, _, _ := tx.output.readRecord(address)
+			p.writes = append(p.writes, hashedWrite{address, hashKey(key)})
 		}
-		slices.Sort(p.writes)
+		slices.SortFunc(p.writes, func(left, right hashedWrite) int { return cmp.Compare(left.address, right.address) })
 		p.reads.snapshot, p.body = nil, body
 	}
 	return p
@@ -125,8 +132,16 @@ func (m *Machine) takePreparation(tx *Tx, link *statepb.Link, ids Counter, runBo
 
 // copyWrites makes p's writes those of tx.
 func (p *preparation) copyWrites(tx *Tx) {
-	for _, address := range p.writes {
-		key, content, _ := p.reads.writes.readRecord(address)
-		tx.writeRow(key, content)
+	// Each write waits for its slot's cache line, where the loads of a separate pass overlap.
+	const groupLength = 64
+	for group := range slices.Chunk(p.writes, groupLength) {
+		slots := *tx.output.slots.Load()
+		for _, write := range group {
+			slots[write.hash&uint64(len(slots)-1)].Load()
+		}
+		for _, write := range group {
+			key, content, _ := p.reads.writes.readRecord(write.address)
+			tx.writeRow(key, content)
+		}
 	}
 }
