@@ -46,7 +46,9 @@ modelled as 10 ms and four messages. The load is four times the target's for 8 t
 
 Each proxy asks each server twice a second, so it finds a silent rack by its own hedges before the leader's verdict arrives. Proxies therefore share no other health state.
 
-## Open: a closed loop on saturated hard disks
+## A closed loop on saturated hard disks
+
+[A later entry](closed-loop-on-hard-disks.md) has the fix.
 
 `studio --aged` with 24 workers on `dev up --hard-disks`, for 25 to 30 s. Its reads had a p99 of 0.4 s in v0.3.0, and have 3 to 7 s since the disks' priorities apply with every timeout. A read that is refused at 150 ms
 accepts only 40 ms on its retries, which a full closed loop never offers. The last column is `TestOverloadedClusterHoldsItsPeakAndRecovers`, which requires 62.

@@ -40,6 +40,9 @@ func TestRefusalDelayAppliesOnlyBehindTheSameUser(t *testing.T) {
 	runDevice(t, 1, 50*time.Millisecond, func(t *testing.T, d *device) {
 		d.startWorkers(4, diskqueue.Read, "farm", blockCost)
 		time.Sleep(5 * time.Second)
+		for _, ticket := range d.overloadWithReads("farm") {
+			ticket.Release()
+		}
 		request := diskqueue.Request{Class: diskqueue.Read, User: "farm", Cost: blockCost, RefusalDelay: time.Millisecond}
 		_, err := d.Admit(request)
 		require.ErrorIs(t, err, errcode.Overloaded)

@@ -56,7 +56,7 @@ type Request struct {
 	// MaxDelay, if not 0, declines a read that another replica may serve sooner.
 	MaxDelay time.Duration
 	// RefusalDelay, if not 0, lowers the class's limit on the expected delay while User has a backlog, and for a read
-	// while that delay has stood for a second. It thus orders the requests of one user, and yields nothing to another.
+	// while most new ones are refused. It thus orders the requests of one user, and yields nothing to another.
 	RefusalDelay time.Duration
 	// IsDeferrable marks a put whose payload is sent only once Ticket.HasMemory is closed.
 	IsDeferrable bool
@@ -86,8 +86,7 @@ type Queue struct {
 	runningWrite     *Ticket
 	lastWriteEndTime time.Duration
 	sheddingEndTime  time.Duration
-	// lastShortDelayTime is when a read last expected at most a quarter of its class's limit.
-	lastShortDelayTime time.Duration
+	overload         overloadDetector
 	// progressTime is the later of the last completion and the start of the busy period.
 	progressTime time.Duration
 	failure      error
@@ -120,7 +119,7 @@ type userState struct {
 // New returns an empty Queue.
 func New(scheduler sched.Scheduler) *Queue {
 	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}}
-	q.lastWriteEndTime, q.sheddingEndTime, q.lastShortDelayTime = scheduler.Now(), scheduler.Now(), scheduler.Now()
+	q.lastWriteEndTime, q.sheddingEndTime = scheduler.Now(), scheduler.Now()
 	q.speed.seekNanoseconds, q.speed.byteNanoseconds = initialSeekNanoseconds, initialByteNanoseconds
 	for class := range q.classes {
 		q.classes[class].activeUntil = scheduler.Now()
@@ -135,7 +134,7 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	class := &q.classes[request.Class]
 	delay, ahead := q.estimateDelay(request)
 	limit, user := policies[request.Class].maxDelay, class.findUser(request.User)
-	if isStanding := q.recordDelay(request.Class, delay); isStanding && user != nil && request.RefusalDelay > 0 {
+	if user != nil && request.RefusalDelay > 0 && (request.Class != Read || q.overload.isOverloaded()) {
 		limit = min(limit, request.RefusalDelay)
 	}
 	isOverloaded := limit > 0 && delay > limit ||
@@ -152,7 +151,8 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 		// Clients allow twice the reported delay.
 		delay += q.estimateBacklog(Repair) + q.getBatchingDelay(request.Class)/2
 	}
-	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
+	isAdmitted := !isOverloaded && delay <= cmp.Or(request.MaxDelay, delay)
+	if q.overload.recordResult(request, isAdmitted); !isAdmitted {
 		return nil, &Refusal{Delay: max(delay, time.Microsecond), error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
@@ -168,15 +168,6 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 		q.requestMemory(ticket)
 	}
 	return ticket, nil
-}
-
-// recordDelay reports whether a RefusalDelay applies. A burst of reads is not worth a refusal and its retry.
-func (q *Queue) recordDelay(class Class, delay time.Duration) (isStanding bool) {
-	now := q.scheduler.Now()
-	if class == Read && delay <= policies[Read].maxDelay/4 {
-		q.lastShortDelayTime = now
-	}
-	return class != Read || q.isSheddingReads() || now-q.lastShortDelayTime >= sheddingWindow
 }
 
 func (c *classState) findUser(name string) *userState {

@@ -105,7 +105,18 @@ func TestHungDiskAnnouncesAtLeastItsWaitingReads(t *testing.T) {
 	})
 }
 
-func TestStandingDelayShedsReadsAndPutYieldsNothingMeanwhile(t *testing.T) {
+// overloadWithReads offers far more new reads than the disk admits, and returns the tickets of those that it does.
+func (d *device) overloadWithReads(user string) (admitted []*diskqueue.Ticket) {
+	request := diskqueue.Request{Class: diskqueue.Read, User: user, Cost: blockCost, RefusalDelay: 150 * time.Millisecond}
+	for range 50 {
+		if ticket, err := d.Admit(request); err == nil {
+			admitted = append(admitted, ticket)
+		}
+	}
+	return admitted
+}
+
+func TestOverloadShedsReadsAndPutYieldsNothingMeanwhile(t *testing.T) {
 	runHardDisk(t, 100, func(t *testing.T, d *device) {
 		read := diskqueue.Request{Class: diskqueue.Read, Cost: blockCost}
 		var admitted []*diskqueue.Ticket
@@ -115,12 +126,15 @@ func TestStandingDelayShedsReadsAndPutYieldsNothingMeanwhile(t *testing.T) {
 			admitted = append(admitted, ticket)
 		}
 		urgent := diskqueue.Request{Class: diskqueue.Read, Cost: blockCost, RefusalDelay: 1}
-		inBurst, err := d.Admit(urgent)
+		time.Sleep(2 * time.Second)
+		inSaturation, err := d.Admit(urgent)
 		require.NoError(t, err)
-		time.Sleep(time.Second)
+		for _, ticket := range append(d.overloadWithReads(""), inSaturation) {
+			ticket.Release()
+		}
 		_, err = d.Admit(urgent)
 		require.Error(t, err)
-		for _, ticket := range append(admitted, inBurst) {
+		for _, ticket := range admitted {
 			ticket.Release()
 		}
 		largePut := diskqueue.Request{Class: diskqueue.Put, Cost: diskqueue.Cost{Seeks: 1, Bytes: 16 << 20}}

@@ -13,7 +13,7 @@ import (
 // a request's priority. 0 is the disk's own limit. journal/overload.md has the measurements.
 var (
 	readRefusalDelays = map[flow.Priority]time.Duration{
-		flow.PriorityRetry: 40 * time.Millisecond, flow.PriorityNormal: 150 * time.Millisecond,
+		flow.PriorityRetry: 40 * time.Millisecond, flow.PriorityNormal: 280 * time.Millisecond,
 	}
 	putRefusalDelays = map[flow.Priority]time.Duration{
 		flow.PriorityRetry: 500 * time.Millisecond, flow.PriorityNormal: time.Second,
