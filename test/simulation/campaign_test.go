@@ -41,42 +41,59 @@ func getLogOutput() io.Writer {
 	return nil
 }
 
-// TestCampaign runs a range of seeds, one on each processor at a time.
+// seedRunner runs one seed. logOutput may be nil.
+type seedRunner func(seed uint64, logOutput io.Writer) (*recorder, error)
+
 func TestCampaign(t *testing.T) {
-	totals := campaignTotals{eventCounts: map[string]int{}, seedCounts: map[string]int{}}
+	totals := runCampaign(t, *seedCount, runSeed)
+	totals.requireEvents(t, listEvents(), *seedCount)
+	require.Positive(t, totals.eventCounts[eventBlockFreed])
+}
+
+// runCampaign runs a range of seeds, one on each processor at a time.
+func runCampaign(t *testing.T, count uint64, run seedRunner) *campaignTotals {
+	totals := &campaignTotals{eventCounts: map[string]int{}, seedCounts: map[string]int{}}
 	group := sched.NewGroup(sched.System, runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		group.Go(func() error {
-			run, err := runSeed(seed, getLogOutput())
+			record, err := run(seed, getLogOutput())
 			if err != nil {
-				t.Errorf("-first-seed=%d -seed-count=1 failed %v", seed, err)
+				t.Errorf("-first-seed=%d failed %v", seed, err)
 			}
-			totals.addRun(run, err)
+			totals.addRun(record, err)
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
-	for _, name := range listEvents() {
-		t.Logf("%9d times in %5d seeds: %s", totals.eventCounts[name], totals.seedCounts[name], name)
-		if totals.eventCounts[name] == 0 && *seedCount >= minCoverageSeedCount {
+	return totals
+}
+
+// requireEvents prints the totals of a campaign of count seeds.
+func (c *campaignTotals) requireEvents(t *testing.T, names []string, count uint64) {
+	for _, name := range names {
+		t.Logf("%9d times in %5d seeds: %s", c.eventCounts[name], c.seedCounts[name], name)
+		if c.eventCounts[name] == 0 && count >= minCoverageSeedCount {
 			t.Errorf("event %q never occurred", name)
 		}
 	}
 	t.Logf("seed_count=%d failure_count=%d virtual_hours=%.0f longest_convergence=%s",
-		*seedCount, totals.failureCount, totals.virtualHours, totals.longestConvergence.Round(time.Minute))
-	require.Positive(t, totals.eventCounts[eventBlockFreed])
+		count, c.failureCount, c.virtualHours, c.longestConvergence.Round(time.Minute))
 }
 
 func TestSeedReproducesItsTrace(t *testing.T) {
 	for seed := *firstSeed; seed <= *firstSeed+*seedCount/100; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			first, firstError := runSeed(seed, nil)
-			second, secondError := runSeed(seed, nil)
-			require.NoError(t, errors.Join(firstError, secondError))
-			require.Equal(t, first.trace.Sum64(), second.trace.Sum64())
+			requireSameTrace(t, seed, runSeed)
 		})
 	}
+}
+
+func requireSameTrace(t *testing.T, seed uint64, run seedRunner) {
+	first, firstError := run(seed, nil)
+	second, secondError := run(seed, nil)
+	require.NoError(t, errors.Join(firstError, secondError))
+	require.Equal(t, first.trace.Sum64(), second.trace.Sum64())
 }
 
 type campaignTotals struct {

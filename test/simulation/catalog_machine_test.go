@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 )
 
 func openMachine(fileSystem vfs.FS) *state.Machine {
@@ -24,9 +25,9 @@ func openMachine(fileSystem vfs.FS) *state.Machine {
 }
 
 // initializeMachine writes the first state of a cluster that was created at level.
-func initializeMachine(machine *state.Machine, level feature.Level) {
+func initializeMachine(machine *state.Machine, level feature.Level, initial settings.Settings) {
 	log := initialLevelLog{state.NewLocalLog(machine), level}
-	panicOnError(namespace.Initialize(context.Background(), state.NewDatabase(machine, log), getSettings()))
+	panicOnError(namespace.Initialize(context.Background(), state.NewDatabase(machine, log), initial))
 }
 
 // initialLevelLog keeps a new cluster at level.

@@ -104,7 +104,7 @@ func (s *simulation) addCatalog() *catalogHost {
 
 func (c *catalogHost) initializeDisk() {
 	machine := c.openObservedMachine()
-	initializeMachine(machine.Machine, c.initialLevel)
+	initializeMachine(machine.Machine, c.initialLevel, getSettings())
 	log, _ := c.openLog()
 	membership := buildFoundingMembership(machine.Machine, c.foundingCatalogCount)
 	panicOnError(core.InitializeStorage(

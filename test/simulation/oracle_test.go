@@ -32,6 +32,8 @@ const (
 	commandCommitPatches  = 21
 	commandFinishClone    = 32
 	commandBeginCycle     = 64
+	commandPlanCycle      = 65
+	commandAbandonCycle   = 72
 	commandRecordShard    = 66
 	commandRetireVersions = 201
 	commandCreateSnapshot = 202
@@ -193,7 +195,7 @@ type reference struct {
 
 func newReference(level feature.Level) *reference {
 	machine := openMachine(vfs.NewMem())
-	initializeMachine(machine, level)
+	initializeMachine(machine, level, getSettings())
 	database := state.NewDatabase(machine, state.NewLocalLog(machine))
 	return &reference{
 		machine: machine, database: database,
