@@ -2,7 +2,6 @@ package scale_test
 
 import (
 	"context"
-	"encoding/binary"
 	"os"
 	"slices"
 	"sync"
@@ -74,15 +73,12 @@ type generatedTrees struct {
 }
 
 func (*generatedTrees) FetchNodes(_ context.Context, references []mark.Reference) ([]mark.Content, error) {
-	const formatVersion = 1
 	contents := make([]mark.Content, len(references))
 	for index, reference := range references {
-		node := append(make([]byte, 0, (fanout+1)*block.PointerSize), formatVersion, byte(reference.Level))
-		node = binary.LittleEndian.AppendUint16(node, fanout)
-		for slot := range uint32(fanout) {
-			node = newPointer(reference.Pointer.ID.Transaction, reference.Pointer.ID.Sequence*fanout+slot+1).Append(node)
-		}
-		contents[index].Bytes = node
+		id := reference.Pointer.ID
+		contents[index].Bytes = appendNode(nil, reference.Level, fanout, func(slot int) block.Pointer {
+			return newPointer(id.Transaction, id.Sequence*fanout+uint32(slot)+1)
+		})
 	}
 	return contents, nil
 }

@@ -113,14 +113,14 @@ func listIdleWorkers(workers []*workerState) (idle []*workerState) {
 	return idle
 }
 
-func (r *registry) countHosts() int {
+func (r *registry) countWorkers() workerCounts {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	hosts := map[string]bool{}
 	for _, worker := range r.workers {
 		hosts[worker.getHost()] = true
 	}
-	return len(hosts)
+	return workerCounts{serverCount: len(r.workers), hostCount: len(hosts)}
 }
 
 func (w *workerState) getHost() string {

@@ -74,3 +74,14 @@ func TestShardsThatOutlastMostOthersGetASecondAttempt(t *testing.T) {
 	require.Equal(t, slowCount, countAttempts(median*3/2-1))
 	require.Equal(t, 2*slowCount, countAttempts(median*3/2))
 }
+
+func TestNoWorkerHasMuchMoreToMarkThanTheMedianOne(t *testing.T) {
+	const serverCount = 120
+	for totalCount := serverCount; totalCount < 50*serverCount; totalCount++ {
+		partCount := workerCounts{serverCount, serverCount}.choosePartCount(totalCount, maxShardParts)
+		require.LessOrEqual(t, partCount, maxShardParts)
+		shardCount := (totalCount + partCount - 1) / partCount
+		mostCount, medianCount := (shardCount+serverCount-1)/serverCount, max((shardCount+serverCount/2)/serverCount, 1)
+		require.LessOrEqual(t, 2*mostCount, 3*medianCount, "total_count=%d", totalCount)
+	}
+}

@@ -159,7 +159,7 @@ func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
 	deferred := &deferrals{reader: reader, cycle: cycle}
 	deferred.allowAdditions(min(maxSmallFamilyVersions, s.options.MaxShardVersions))
 	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions,
-		s.registry.Load().countHosts(), deferred)
+		s.registry.Load().countWorkers(), deferred)
 	if err != nil {
 		return err
 	}

@@ -139,10 +139,9 @@ func scanDirtyEntries(
 }
 
 // findShardBoundaries splits the cycle's entries into shards. The boundaries only balance the work: the shards tile
-// the whole key space wherever they fall. Within the limits of a shard's size, each of hostCount hosts gets one. It
-// also counts the cycle's roots.
+// the whole key space wherever they fall. It also counts the cycle's roots.
 func findShardBoundaries(
-	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions, hostCount int,
+	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int, workers workerCounts,
 	deferred *deferrals,
 ) (boundaries []*protocol.VersionKey, rootCount int, err error) {
 	var (
@@ -174,7 +173,20 @@ func findShardBoundaries(
 			referenceCount += min(entry.root.Size/uint64(max(entry.root.BlockSize, 1)), maxVersionReferences)
 		}
 	}
-	return joinParts(boundaries, min(len(boundaries)/max(hostCount, 1)+1, maxPartCount)), rootCount, nil
+	return joinParts(boundaries, workers.choosePartCount(len(boundaries)+1, maxPartCount)), rootCount, nil
+}
+
+// workerCounts counts the reachable workers and their hosts.
+type workerCounts struct{ serverCount, hostCount int }
+
+// choosePartCount returns the parts of one shard, at most maxPartCount. If every shard can start at once, each host
+// gets one as far as that limit allows. Otherwise all workers get about as many, so that none is left with a last one.
+func (c workerCounts) choosePartCount(totalCount, maxPartCount int) int {
+	divideUp := func(dividend, divisor int) int { return (dividend-1)/max(divisor, 1) + 1 }
+	if roundCount := divideUp(totalCount, c.serverCount*maxPartCount); roundCount > 1 && c.serverCount > 0 {
+		return divideUp(totalCount, c.serverCount*roundCount)
+	}
+	return min(divideUp(totalCount, c.hostCount), maxPartCount)
 }
 
 // joinParts returns the boundaries of shards that have partCount parts each.
