@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/survey"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -34,8 +35,9 @@ type Options struct {
 
 	Name, Address, Machine, Rack string
 
-	// ObserveStoreFailure is that of repair.Options.
+	// ObserveStoreFailure and ReplaceStoreID are those of repair.Options.
 	ObserveStoreFailure func()
+	ReplaceStoreID      func(block.StoreID)
 	// RelayCacheSize is relay.Options.CacheSize.
 	RelayCacheSize int64
 	// ListRelays, if not nil, replaces the peers that heartbeats report.
@@ -82,6 +84,7 @@ func New(options Options) *Server {
 		Rack:      options.Rack,
 
 		ObserveStoreFailure: options.ObserveStoreFailure,
+		ReplaceStoreID:      options.ReplaceStoreID,
 		ObserveCollectorAnswer: func(isCurrent bool, deadline time.Duration) {
 			server.Collector.ObserveKeepaliveAnswer(isCurrent, deadline)
 		},

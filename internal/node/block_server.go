@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -51,6 +52,8 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	options.RelayCacheSize = getRelayCacheSize(node)
 	storeFailed := sched.NewSignal()
 	options.ObserveStoreFailure = storeFailed.Notify
+	var stores *storeManager
+	options.ReplaceStoreID = func(id block.StoreID) { stores.replaceStoreID(id) }
 	server := blockserver.New(options)
 	defer closeStores(server.Stores)
 	ctx, cancel := context.WithCancel(ctx)
@@ -62,7 +65,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	}
 	directories := listDirectories(server.Stores)
 	files := newServerFiles(ctx, node.Name, directories)
-	stores := &storeManager{
+	stores = &storeManager{
 		lifetime: ctx, node: node, set: server.Stores, files: files, storeFailed: storeFailed,
 		requestHeartbeat: server.Repair.RequestMapUpdate,
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
@@ -52,6 +53,12 @@ func (m *storeManager) findEntry(directory string) (storeset.Entry, bool) {
 	return storeset.Entry{}, false
 }
 
+func (m *storeManager) configureStore(directory string, capacityBytes int64) config.Store {
+	return config.Store{
+		Directory: directory, Capacity: config.Size(capacityBytes), SimulateHardDisk: m.node.Stores[0].SimulateHardDisk,
+	}
+}
+
 func (m *storeManager) openStore(
 	_ context.Context, request *protocol.AddStoreRequest,
 ) (*protocol.StoreLocation, error) {
@@ -63,10 +70,7 @@ func (m *storeManager) openStore(
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	configured := config.Store{
-		Directory: filepath.Clean(request.Directory), Capacity: config.Size(request.CapacityBytes),
-		SimulateHardDisk: m.node.Stores[0].SimulateHardDisk,
-	}
+	configured := m.configureStore(filepath.Clean(request.Directory), request.CapacityBytes)
 	previous, isConfigured := m.findEntry(configured.Directory)
 	if isConfigured && !previous.HasFailed() {
 		return &protocol.StoreLocation{Id: uint64(previous.ID), Directory: previous.Directory}, nil
@@ -86,6 +90,13 @@ func (m *storeManager) openStore(
 	if isConfigured {
 		m.set.RemoveEntry(previous)
 	}
+	m.publishClaim(claim)
+	slog.Info("store added", "directory", claim.Directory)
+	return &protocol.StoreLocation{Id: uint64(claim.ID), Directory: claim.Directory}, nil
+}
+
+// publishClaim adds a store to the set, and opens it in the background.
+func (m *storeManager) publishClaim(claim claimedStore) {
 	m.set.Put(claim.Entry)
 	m.publishChange()
 	go func() {
@@ -94,8 +105,40 @@ func (m *storeManager) openStore(
 		}
 		m.requestHeartbeat()
 	}()
-	slog.Info("store added", "directory", claim.Directory)
-	return &protocol.StoreLocation{Id: uint64(claim.ID), Directory: claim.Directory}, nil
+}
+
+// replaceStoreID is repair.Options.ReplaceStoreID. After an error, the store has failed.
+func (m *storeManager) replaceStoreID(id block.StoreID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	entries := m.set.ListEntries()
+	index := slices.IndexFunc(entries, func(entry storeset.Entry) bool { return entry.ID == id && entry.Store != nil })
+	if index < 0 {
+		return
+	}
+	entry := entries[index]
+	options := buildStoreOptions(m.node, m.configureStore(entry.Directory, entry.Store.GetCapacityLimit()))
+	claim, err := accessStore(hungStores{}, entry.Directory, func() (claimedStore, error) {
+		if err := entry.Store.Close(); err != nil {
+			return claimedStore{}, err
+		}
+		if err := store.ReplaceID(options); err != nil {
+			return claimedStore{}, err
+		}
+		claim, err := claimStore(options)
+		if err == nil {
+			claim.BootHistory = recordBoot(entry.Directory, claim.BootID, loadHistory(entry.Directory).MountPoints)
+		}
+		return claim, err
+	})
+	if err != nil {
+		entry.Store, entry.Err = nil, fmt.Errorf("replace the ID of store %s: %w", entry.Directory, err)
+		recordOpenResult(m.set, entry)
+		return
+	}
+	m.set.RemoveEntry(entry)
+	m.publishClaim(claim)
+	slog.Warn("another server has a duplicate of the store, which therefore has a new ID", "directory", entry.Directory)
 }
 
 // claimStore makes the checks of a start, and records the store in the configuration.

@@ -1,6 +1,6 @@
 # recorded-12: A store's image displaces the original, and a server without stores cannot recognize a missing mount
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model.
 Both were recorded with [their design](../store-faults-and-repair-order.md).
@@ -32,3 +32,18 @@ The image also still won after a change of leader, which forgets the position. T
 **Kept.** The refusal now says that the store may be the original, because calling it an older image invited its deletion. docs/placement.md says how to bring it back.
 
 A tester, a model, saw both refusals of an intact moved disk on real processes, and saw both disks accepted once the comparison was removed.
+
+**Fixed at feature level 3,** by giving up the question which of the two is the original. The loss came from keeping the second one offline, so it now joins under a new ID. Its copies become
+former members, as those of any lost disk that reappears: they supply what the others lack, and are dropped only after R13's confirmations. That happens in two cases.
+
+| case | how the leader knows |
+| --- | --- |
+| The store changed its server, and the refused one has the boot before that change and not the boot after it | The store's row keeps both boot IDs of its last eight moves |
+| Blocks are unavailable | That covers an original which an image has replaced on the same server, where nothing moved. An offline store needs a restart of its server |
+
+Every other older image still goes offline. `TestOriginalThatAnImageHasDisplacedSuppliesItsLastCopies` reads a file that only the original has, and fails without the fix.
+`TestOnlyADuplicateThatHasMissedAMoveIsDisplaced` covers the rule. Gets and puts are unchanged.
+
+**The script is gone because it required more than this gives:** that the image goes offline. By the time the original returns, the image has taken uploads, so taking it offline would strand
+those as the bug stranded the original's. A counter of writes in the catalog, or a token at each clean stop, would refuse most images at once, but never all, and was not added as a second mechanism.
+If a real disk has moved and its image then starts on the old server, that image now becomes an empty store instead of going offline.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -125,7 +126,7 @@ func (h *heartbeatLoop) sendHeartbeat(
 	case err != nil:
 		return err
 	case len(response.RefusedStores) > 0:
-		h.takeStoresOffline(response.RefusedStores)
+		h.withdrawRefusedStores(response)
 		return nil
 	case response.Revision < highestRevision:
 		return errcode.Conflict.Errorf(
@@ -161,9 +162,12 @@ func (h *heartbeatLoop) requestWholeMap() {
 	clear(h.acknowledged)
 }
 
-func (h *heartbeatLoop) takeStoresOffline(reasons map[uint64]string) {
+func (h *heartbeatLoop) withdrawRefusedStores(response *protocol.ServerHeartbeatResponse) {
 	for _, localStore := range h.listStores() {
-		if reason, isRefused := reasons[uint64(localStore.ID())]; isRefused {
+		id := uint64(localStore.ID())
+		if slices.Contains(response.DisplacedStores, id) && h.options.ReplaceStoreID != nil {
+			h.options.ReplaceStoreID(localStore.ID())
+		} else if reason, isRefused := response.RefusedStores[id]; isRefused {
 			localStore.TakeOffline(errors.New(reason))
 		}
 	}

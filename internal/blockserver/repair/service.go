@@ -46,6 +46,8 @@ type Options struct {
 	BytesPerSecond int64
 	// ObserveStoreFailure, if not nil, is called in each heartbeat interval while a store that has failed is open.
 	ObserveStoreFailure func()
+	// ReplaceStoreID, if not nil, closes a store of Stores and opens it again with a new ID.
+	ReplaceStoreID func(block.StoreID)
 	// ObserveCollectorAnswer, if not nil, receives each KeepaliveAnswer.IsCollectorCurrent and the time when it expires.
 	ObserveCollectorAnswer func(isCurrent bool, deadline time.Duration)
 }

@@ -65,6 +65,9 @@ func (d *disk) BootID() uint64 { return d.bootID }
 // GetDirectory returns Options.FS and Options.Directory. The store ignores entries there that are not its own.
 func (d *disk) GetDirectory() (vfs.FS, string) { return d.options.FS, d.options.Directory }
 
+// GetCapacityLimit returns Options.Capacity.
+func (d *disk) GetCapacityLimit() int64 { return d.options.Capacity }
+
 // GetQueue returns the scheduler of the store's disk.
 func (d *disk) GetQueue() *diskqueue.Queue { return d.queue }
 

@@ -21,7 +21,7 @@ const (
 	directoryMode   = 0o700
 )
 
-// identity is the content of the identity file. Only level ever changes.
+// identity is the content of the identity file. Only level changes while the store is open.
 type identity struct {
 	// level is the format version of the identity file, the records and the index.
 	level     feature.Level
@@ -84,6 +84,19 @@ func (d *disk) claimDirectory() error {
 func ReadID(options Options) (block.StoreID, error) {
 	found, err := readIdentity(options)
 	return found.store, err
+}
+
+// ReplaceID makes the closed store in options.Directory another one with the same blocks.
+func ReplaceID(options Options) error {
+	replaced, err := readIdentity(options)
+	if err != nil {
+		return err
+	}
+	replaced.store = block.StoreID(drawNonZero(options.Random))
+	if err := writeIdentity(options, replaced); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(options.FS.OpenDir, options.Directory)
 }
 
 func readIdentity(options Options) (identity, error) {

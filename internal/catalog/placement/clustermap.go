@@ -205,6 +205,12 @@ func (m *clusterMap) isListed(store *storeEntry) bool {
 	return false
 }
 
+// isRegistered reports whether a server has registered the store with id, which is therefore not lost.
+func (m *clusterMap) isRegistered(id uint64) bool {
+	store := m.storesByID[id]
+	return store != nil && store.isRegistered()
+}
+
 func (s *storeEntry) isActive() bool {
 	return getStoreState(s.server.row, s.id) == protocol.ServerState_SERVER_STATE_ACTIVE
 }

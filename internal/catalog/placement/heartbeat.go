@@ -59,7 +59,7 @@ func (s *Service) handleHeartbeat(
 			response = s.buildHeartbeatResponse(reader, server, request)
 			s.sessions[name].refusal = nil
 		default:
-			if response, err = s.validateRegistration(server, request); response == nil && err == nil {
+			if response, err = s.validateRegistration(reader, server, request); response == nil && err == nil {
 				command = s.prepareRegistration(server, request)
 			}
 			s.sessions[name].refusal, s.sessions[name].refusalTime = err, s.options.Scheduler.Now()

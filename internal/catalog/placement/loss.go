@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -12,32 +13,76 @@ import (
 // filterLostBlockPartitions returns those of ids in which a block that no replica has is lost, not merely unavailable.
 func (s *Service) filterLostBlockPartitions(ids []uint32) []uint32 {
 	now := s.options.Scheduler.Now()
-	if len(ids) == 0 || s.detector.isAwaitingServers(now) ||
-		slices.ContainsFunc(s.clusterMap.servers, s.mayHaveUnreportedCopies) {
+	if len(ids) == 0 || s.detector.isAwaitingServers(now) {
 		return nil
+	}
+	var offlinePartitions []uint32
+	for _, server := range s.clusterMap.servers {
+		partitions, isKnown := s.listOfflineCopies(server)
+		if !isKnown {
+			return nil
+		}
+		offlinePartitions = append(offlinePartitions, partitions...)
 	}
 	isDown := func(replica *replicaEntry) bool { return !s.detector.isUp(replica.store.server, now) }
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
 		partition := s.clusterMap.getPartition(id)
-		return partition == nil || !partition.hasListedEveryCopy() ||
+		return partition == nil || !partition.hasListedEveryCopy() || slices.Contains(offlinePartitions, id) ||
 			slices.ContainsFunc(slices.Concat(partition.members, partition.formerMembers), isDown)
 	})
 }
 
-// mayHaveUnreportedCopies reports whether server may have a store whose partitions are unknown: one that has failed, or
-// any if the server has sent no heartbeat in this term. One such store defers the conclusion for all partitions.
-func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
-	if !s.detector.isUp(server, s.options.Scheduler.Now()) {
-		if server.row.State == protocol.ServerState_SERVER_STATE_REMOVED {
-			return len(server.stores) > 0
+// listOfflineCopies returns the partitions of which the failed stores of server may have a copy. isKnown is false if
+// server may have a copy that neither they, its reports nor the map account for.
+func (s *Service) listOfflineCopies(server *serverEntry) (partitions []uint32, isKnown bool) {
+	row, latest, isUp := server.row, server.contact, s.detector.isUp(server, s.options.Scheduler.Now())
+	switch {
+	case !isUp && row.State == removedState && len(server.stores) == 0:
+		return nil, true
+	case latest == nil:
+		isUnlisted := func(store *protocol.ServerRegistration_Store) bool {
+			return !hasListedCopies(findStoreRecord(row, store.Id), store.BootId)
 		}
-		if server.contact == nil {
+		if len(row.StoreRecords) == 0 || slices.ContainsFunc(row.Registration.Stores, isUnlisted) {
+			return nil, false
+		}
+	// A registration is applied before the store errors and reports of its heartbeat are recorded.
+	case slices.ContainsFunc(server.stores, (*storeEntry).isOpening), server.hasOverdueHeartbeat(),
+		!proto.Equal(latest.registration, row.Registration):
+		return nil, false
+	case len(latest.storeErrors) == 0:
+		return nil, true
+	}
+	failedCount := 0
+	for _, record := range s.listStoreRecords(server) {
+		if s.clusterMap.isRegistered(record.Id) {
+			continue
+		}
+		if failedCount++; !isUp && !isKept(record) {
+			continue
+		}
+		if record.ListedBootId == 0 {
+			return nil, false
+		}
+		partitions = append(partitions, record.LostPartitions...)
+	}
+	return partitions, latest == nil || failedCount >= len(latest.storeErrors)
+}
+
+// hasListedCopies reports whether the map has listed every copy of the store in its boot bootID. record may be nil.
+func hasListedCopies(record *placementpb.StoreRecord, bootID uint64) bool {
+	return bootID != 0 && record.GetListedBootId() == bootID
+}
+
+// mayHaveUnlistedCopies requires that the server of store is up, with the registration of its row.
+func (m *clusterMap) mayHaveUnlistedCopies(store *storeEntry) bool {
+	for id, replica := range store.replicas {
+		if partition := m.getPartition(id); replica.report.GetHasCopy() &&
+			(partition == nil || slices.Contains(partition.unlisted, replica)) {
 			return true
 		}
 	}
-	// A registration is applied before the store errors and reports of its heartbeat are recorded.
-	return len(server.contact.storeErrors) > 0 || slices.ContainsFunc(server.stores, (*storeEntry).isOpening) ||
-		server.hasOverdueHeartbeat() || !proto.Equal(server.contact.registration, server.row.Registration)
+	return store.usage == nil || store.isOpening()
 }
 
 // hasListedEveryCopy reports whether each member has copied what any store that reports the partition has.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -27,7 +28,7 @@ func (s *Service) prepareRegistration(
 // validateRegistration refuses a name that another running process has with an error, and duplicate stores with a
 // response. Each process would otherwise undo the other's registration at every heartbeat.
 func (s *Service) validateRegistration(
-	server *serverEntry, request *protocol.ServerHeartbeatRequest,
+	reader state.Reader, server *serverEntry, request *protocol.ServerHeartbeatRequest,
 ) (*protocol.ServerHeartbeatResponse, error) {
 	registration, now := request.Registration, s.options.Scheduler.Now()
 	if registration.GetName() == "" || registration.Address == "" || registration.Machine == "" {
@@ -61,6 +62,9 @@ func (s *Service) validateRegistration(
 		}
 		response = cmp.Or(response, &protocol.ServerHeartbeatResponse{RefusedStores: map[uint64]string{}})
 		response.RefusedStores[registered.Id] = reason
+		if s.isDisplaced(reader, registered.Id, request) {
+			response.DisplacedStores = append(response.DisplacedStores, registered.Id)
+		}
 	}
 	return response, nil
 }
@@ -98,11 +102,9 @@ func (s *Service) explainDuplicate(
 		return "", false
 	}
 	owner := store.server.row.Registration.Name
-	for _, usage := range request.Usage {
-		if usage.Store == id && len(usage.BootHistory) > 0 && !slices.Contains(usage.BootHistory, store.getBootID()) {
-			return fmt.Sprintf("it is an older image of store %016x of block server %q, or the original of an image there, "+
-				"and is accepted at a restart once that server has been removed or runs without the store", id, owner), true
-		}
+	if lacksBoot(getBootHistory(request, id), store.getBootID()) {
+		return fmt.Sprintf("it is an older image of store %016x of block server %q, and is accepted at a restart while "+
+			"blocks are unavailable, or once that server has been removed or runs without the store", id, owner), true
 	}
 	if !s.detector.isUp(store.server, s.options.Scheduler.Now()) {
 		return "", false
@@ -110,6 +112,32 @@ func (s *Service) explainDuplicate(
 	// An owner that has just stopped still counts as up.
 	isFinal = store.server.contact.time > s.sessions[request.Registration.Name].openTime+s.detector.interval
 	return fmt.Sprintf("store %016x is in use on block server %q", id, owner), isFinal
+}
+
+// getBootHistory returns nil if the earlier boots of the store are unknown.
+func getBootHistory(request *protocol.ServerHeartbeatRequest, id uint64) []uint64 {
+	for _, usage := range request.Usage {
+		if usage.Store == id {
+			return usage.BootHistory
+		}
+	}
+	return nil
+}
+
+func lacksBoot(history []uint64, bootID uint64) bool {
+	return len(history) > 0 && !slices.Contains(history, bootID)
+}
+
+// isDisplaced reports whether a refused store may be the original, and the registered one an image of it. Nothing tells
+// an image of the last boot from a disk that has moved, so the one that has missed that move keeps its data available.
+// So does every older one while blocks are unavailable.
+func (s *Service) isDisplaced(reader state.Reader, id uint64, request *protocol.ServerHeartbeatRequest) bool {
+	row, history := storeTable.Get(reader, state.NewKey(id)), getBootHistory(request, id)
+	hasMissedMove := func(move *placementpb.Store_Move) bool {
+		return slices.Contains(history, move.OldBootId) && lacksBoot(history, move.NewBootId)
+	}
+	return lacksBoot(history, row.GetBootId()) &&
+		(slices.ContainsFunc(row.GetMoves(), hasMissedMove) || s.getSummary().hasUnavailableBlocks())
 }
 
 // getRefusal returns why a server that is running and not up was refused, or "".

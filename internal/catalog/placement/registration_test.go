@@ -92,3 +92,29 @@ func TestRegisteredServerWithoutRackRestartsBesideRacks(t *testing.T) {
 	require.True(t, h.getStatus().Healthy)
 	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_without_rack")
 }
+
+func TestOnlyADuplicateThatHasMissedAMoveIsDisplaced(t *testing.T) {
+	h := newRecordingHarness(t)
+	id := h.requests[0].Usage[1].Store
+	offerStore := func(request *protocol.ServerHeartbeatRequest, bootID uint64, history ...uint64) {
+		request.Usage = append(request.Usage[:2:2], &protocol.StoreUsage{Store: id, BootHistory: history})
+		request.Registration.Stores = append(request.Registration.Stores[:2:2],
+			&protocol.ServerRegistration_Store{Id: id, BootId: bootID})
+	}
+	h.runFor(5*time.Second, h.requests[1:])
+	offerStore(h.requests[1], 2, 100, 1)
+	h.runFor(5*time.Second, h.requests[1:])
+	offerStore(h.requests[1], 3, 100, 1, 2)
+	h.runFor(5*time.Second, h.requests[1:])
+	for _, test := range []struct{ history, expected []uint64 }{
+		{[]uint64{100, 1}, []uint64{id}},
+		{[]uint64{100}, nil},
+		{[]uint64{100, 1, 2}, nil},
+	} {
+		offerStore(h.requests[2], 4, test.history...)
+		response, err := h.handleHeartbeat(t.Context(), h.requests[2])
+		require.NoError(t, err)
+		require.Contains(t, response.RefusedStores, id)
+		require.Equal(t, test.expected, response.DisplacedStores, test.history)
+	}
+}

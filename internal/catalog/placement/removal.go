@@ -134,7 +134,7 @@ func (s *Service) assessStoppedStores(stores []*storeEntry, since time.Duration)
 	return risk
 }
 
-// assessFailedStore checks every partition, because the map no longer says which ones a failed store has.
+// assessFailedStore checks every partition, because those of a failed store are not always known.
 func (s *Service) assessFailedStore(since time.Duration) lastCopyRisk {
 	risk := lastCopyRisk{s.getSummary().countEndangeredPartitions(), "has failed", reportTimeoutCount}
 	if risk.partitionCount == 0 {
@@ -149,8 +149,7 @@ func (s *Service) includesFailedStore(request departure, server *serverEntry) bo
 		return len(request.selectStores(server)) == 0
 	}
 	return slices.ContainsFunc(s.listStoreRecords(server), func(record *placementpb.StoreRecord) bool {
-		store := s.clusterMap.storesByID[record.Id]
-		return isKept(record) && (store == nil || !store.isRegistered())
+		return isKept(record) && !s.clusterMap.isRegistered(record.Id)
 	})
 }
 

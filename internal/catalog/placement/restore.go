@@ -37,6 +37,9 @@ func SkipEras(tx *state.Tx, eraCount uint64) {
 	mapVersionCounter.Add(tx, distance)
 	for _, server := range serverTable.Scan(tx, nil, nil) {
 		server.Downtime = 0
+		for _, record := range server.StoreRecords {
+			record.ListedBootId, record.LostPartitions = 0, nil
+		}
 		putServer(tx, server)
 	}
 	for _, partition := range partitionTable.Scan(tx, nil, nil) {

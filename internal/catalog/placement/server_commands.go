@@ -7,8 +7,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
+
+// maxMoveCount bounds placementpb.Store.Moves.
+const maxMoveCount = 8
 
 var (
 	registerServerCommand = state.NewCommand[placementpb.RegisterServer, protocol.Empty](96, "RegisterServer")
@@ -26,7 +30,7 @@ func applyRegisterServer(tx *state.Tx, command *placementpb.RegisterServer) (*pr
 	}
 	for _, store := range old.GetRegistration().GetStores() {
 		if !slices.ContainsFunc(registration.Stores, matchStore(store.Id)) {
-			declareStoreLost(tx, store.Id)
+			declareStoreLost(tx, old, store)
 		}
 	}
 	hasNewAddress := old.GetRegistration().GetAddress() != registration.Address
@@ -36,7 +40,7 @@ func applyRegisterServer(tx *state.Tx, command *placementpb.RegisterServer) (*pr
 			detachStore(tx, row.Server, store.Id)
 		}
 		if hasNewAddress || row.GetBootId() != store.BootId || row.GetServer() != registration.Name {
-			recordStoreBoot(tx, registration.Name, store)
+			recordStoreBoot(tx, row, registration.Name, store)
 		}
 	}
 	putServer(tx, &placementpb.Server{
@@ -57,8 +61,16 @@ func detachStore(tx *state.Tx, serverName string, store uint64) {
 }
 
 // recordStoreBoot voids every listing and release of the store's earlier boots, because it may have an old disk (R13).
-func recordStoreBoot(tx *state.Tx, serverName string, store *protocol.ServerRegistration_Store) {
-	storeTable.Put(tx, state.NewKey(store.Id), &placementpb.Store{Server: serverName, BootId: store.BootId})
+// old is nil for a store that is new or was lost.
+func recordStoreBoot(
+	tx *state.Tx, old *placementpb.Store, serverName string, store *protocol.ServerRegistration_Store,
+) {
+	moves := old.GetMoves()
+	if old != nil && old.Server != serverName && state.GetLevel(tx) >= feature.Level3 {
+		moves = append(moves[max(len(moves)+1-maxMoveCount, 0):],
+			&placementpb.Store_Move{OldBootId: old.BootId, NewBootId: store.BootId})
+	}
+	storeTable.Put(tx, state.NewKey(store.Id), &placementpb.Store{Server: serverName, BootId: store.BootId, Moves: moves})
 	updateStorePartitions(tx, store.Id, func(partition *placementpb.Partition) {
 		if former := findFormerMember(partition, store.Id); former != nil {
 			former.ReleasedBootId = nil
@@ -67,10 +79,18 @@ func recordStoreBoot(tx *state.Tx, serverName string, store *protocol.ServerRegi
 	})
 }
 
-// declareStoreLost takes the store off every list. If it returns, its copies register as former members.
-func declareStoreLost(tx *state.Tx, store uint64) {
+// declareStoreLost takes the store off every list, and notes those in its record. The caller writes server. If the
+// store returns, its copies register as former members.
+func declareStoreLost(tx *state.Tx, server *placementpb.Server, registered *protocol.ServerRegistration_Store) {
+	store, record := registered.Id, findStoreRecord(server, registered.Id)
+	if record != nil && !hasListedCopies(record, registered.BootId) {
+		record.ListedBootId, record.LostPartitions = 0, nil
+	}
 	storeTable.Delete(tx, state.NewKey(store))
 	updateStorePartitions(tx, store, func(partition *placementpb.Partition) {
+		if record.GetListedBootId() != 0 {
+			record.LostPartitions = append(record.LostPartitions, partition.Id)
+		}
 		if slices.Contains(partition.Members, store) {
 			partition.Generation++
 		}

@@ -165,8 +165,7 @@ func (s *Service) describeStores(server *serverEntry, storeCounts map[fileSystem
 		info.UsedBytes, info.IsOpening = store.usage.GetUsedBytes(), isUp && store.isOpening()
 	}
 	for _, record := range s.listStoreRecords(server) {
-		store := s.clusterMap.storesByID[record.Id]
-		if store != nil && store.isRegistered() || !isUp && getStoreState(row, record.Id) == removedState {
+		if s.clusterMap.isRegistered(record.Id) || !isUp && getStoreState(row, record.Id) == removedState {
 			continue
 		}
 		info := addStore(record.Id, record.Directory)

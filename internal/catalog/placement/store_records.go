@@ -49,7 +49,12 @@ func applyRecordStores(tx *state.Tx, command *placementpb.RecordStores) (*protoc
 			return nil, newUnknownServerError(update.Name)
 		}
 		for _, record := range update.Records {
-			record.State = findStoreRecord(server, record.Id).GetState()
+			old := findStoreRecord(server, record.Id)
+			if record.State = old.GetState(); isLost(tx, record.Id) {
+				record.ListedBootId, record.LostPartitions = old.GetListedBootId(), old.GetLostPartitions()
+			} else {
+				record.LostPartitions = nil
+			}
 		}
 		server.StoreRecords = update.Records
 		putServer(tx, server)
@@ -80,9 +85,9 @@ func applySetStoreState(tx *state.Tx, command *placementpb.SetStoreState) (*prot
 			return nil, err
 		}
 	}
-	if command.IsLost && slices.ContainsFunc(server.Registration.Stores, matchStore(record.Id)) {
-		server.Registration.Stores = slices.DeleteFunc(server.Registration.Stores, matchStore(record.Id))
-		declareStoreLost(tx, record.Id)
+	if index := slices.IndexFunc(server.Registration.Stores, matchStore(record.Id)); command.IsLost && index >= 0 {
+		declareStoreLost(tx, server, server.Registration.Stores[index])
+		server.Registration.Stores = slices.Delete(server.Registration.Stores, index, index+1)
 	}
 	putServer(tx, server)
 	return &protocol.Empty{}, nil
@@ -98,12 +103,19 @@ func (s *Service) listStoreRecords(server *serverEntry) (records []*placementpb.
 	if !s.detector.isUp(server, s.options.Scheduler.Now()) || !proto.Equal(server.contact.registration, row.Registration) {
 		return row.StoreRecords
 	}
-	addRecord := func(id uint64, directory string) {
-		records = append(records,
-			&placementpb.StoreRecord{Id: id, Directory: directory, State: findStoreRecord(row, id).GetState()})
+	addRecord := func(id uint64, directory string) *placementpb.StoreRecord {
+		old := findStoreRecord(row, id)
+		records = append(records, &placementpb.StoreRecord{
+			Id: id, Directory: directory,
+			State: old.GetState(), ListedBootId: old.GetListedBootId(), LostPartitions: old.GetLostPartitions(),
+		})
+		return records[len(records)-1]
 	}
 	for _, store := range server.stores {
-		addRecord(store.id, store.usage.GetDirectory())
+		record, bootID := addRecord(store.id, store.usage.GetDirectory()), store.getBootID()
+		if !hasListedCopies(record, bootID) && !s.clusterMap.mayHaveUnlistedCopies(store) {
+			record.ListedBootId = bootID
+		}
 	}
 	for _, directory := range server.contact.failedDirectories {
 		addRecord(s.chooseFailedStoreID(row, directory), directory)
@@ -115,8 +127,7 @@ func (s *Service) listStoreRecords(server *serverEntry) (records []*placementpb.
 // or belongs to a working store, as after a disk has moved.
 func (s *Service) chooseFailedStoreID(server *placementpb.Server, directory string) uint64 {
 	for _, record := range server.StoreRecords {
-		if store := s.clusterMap.storesByID[record.Id]; record.Directory == directory &&
-			(store == nil || !store.isRegistered()) {
+		if record.Directory == directory && !s.clusterMap.isRegistered(record.Id) {
 			return record.Id
 		}
 	}
@@ -131,7 +142,7 @@ func (s *Service) planStoreRecords(reader state.Reader) (proposals []proposal) {
 		return nil
 	}
 	isEqual := func(a, b *placementpb.StoreRecord) bool {
-		return a.Id == b.Id && a.Directory == b.Directory
+		return a.Id == b.Id && a.Directory == b.Directory && a.ListedBootId == b.ListedBootId
 	}
 	var updates []*placementpb.RecordStores_Server
 	for _, server := range s.clusterMap.servers {

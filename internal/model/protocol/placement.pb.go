@@ -903,8 +903,10 @@ type ServerHeartbeatResponse struct {
 	// These restrict each store's copies of the blocks that have more than one. 0 is no limit.
 	IsRepairPaused       bool  `protobuf:"varint,35,opt,name=is_repair_paused,json=isRepairPaused,proto3" json:"is_repair_paused,omitempty"`
 	RepairBytesPerSecond int64 `protobuf:"varint,36,opt,name=repair_bytes_per_second,json=repairBytesPerSecond,proto3" json:"repair_bytes_per_second,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Those of refused_stores that may have blocks which their duplicates lack. Each takes a new ID instead of going offline.
+	DisplacedStores []uint64 `protobuf:"fixed64,37,rep,packed,name=displaced_stores,json=displacedStores,proto3" json:"displaced_stores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -1054,6 +1056,13 @@ func (x *ServerHeartbeatResponse) GetRepairBytesPerSecond() int64 {
 		return x.RepairBytesPerSecond
 	}
 	return 0
+}
+
+func (x *ServerHeartbeatResponse) GetDisplacedStores() []uint64 {
+	if x != nil {
+		return x.DisplacedStores
+	}
+	return nil
 }
 
 type GetInitialSweepStateRequest struct {
@@ -1846,7 +1855,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xc7\x06\n" +
+	"\bRELEASED\x10\x03\"\xf2\x06\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1866,7 +1875,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0epaced_interval\x18! \x01(\x03R\rpacedInterval\x12!\n" +
 	"\fview_version\x18\" \x01(\x06R\vviewVersion\x12(\n" +
 	"\x10is_repair_paused\x18# \x01(\bR\x0eisRepairPaused\x125\n" +
-	"\x17repair_bytes_per_second\x18$ \x01(\x03R\x14repairBytesPerSecond\x1a@\n" +
+	"\x17repair_bytes_per_second\x18$ \x01(\x03R\x14repairBytesPerSecond\x12)\n" +
+	"\x10displaced_stores\x18% \x03(\x06R\x0fdisplacedStores\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +

@@ -103,12 +103,16 @@ func (x *Server) GetStoreRecords() []*StoreRecord {
 }
 
 type StoreRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Directory     string                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	State         protocol.ServerState   `protobuf:"varint,3,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Directory string                 `protobuf:"bytes,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	State     protocol.ServerState   `protobuf:"varint,3,opt,name=state,proto3,enum=cowstore.ServerState" json:"state,omitempty"`
+	// A boot in which the map listed every copy that the store reported. For a lost store it is 0 unless that was its last.
+	ListedBootId uint64 `protobuf:"fixed64,4,opt,name=listed_boot_id,json=listedBootId,proto3" json:"listed_boot_id,omitempty"`
+	// If the store is lost and has a listed_boot_id, the partitions of which it may have a copy.
+	LostPartitions []uint32 `protobuf:"varint,5,rep,packed,name=lost_partitions,json=lostPartitions,proto3" json:"lost_partitions,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoreRecord) Reset() {
@@ -162,7 +166,21 @@ func (x *StoreRecord) GetState() protocol.ServerState {
 	return protocol.ServerState(0)
 }
 
-// RecordStores replaces the records of servers. Each store keeps the state that its row has.
+func (x *StoreRecord) GetListedBootId() uint64 {
+	if x != nil {
+		return x.ListedBootId
+	}
+	return 0
+}
+
+func (x *StoreRecord) GetLostPartitions() []uint32 {
+	if x != nil {
+		return x.LostPartitions
+	}
+	return nil
+}
+
+// RecordStores replaces the records of servers. Each store keeps its state, and a lost one also its partitions.
 type RecordStores struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Servers       []*RecordStores_Server `protobuf:"bytes,1,rep,name=servers,proto3" json:"servers,omitempty"`
@@ -270,9 +288,11 @@ func (x *SetStoreState) GetIsLost() bool {
 
 // Store is the row of a store that is not lost.
 type Store struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Server        string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
-	BootId        uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Server string                 `protobuf:"bytes,1,opt,name=server,proto3" json:"server,omitempty"`
+	BootId uint64                 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// From level 3: the latest changes of server, oldest first.
+	Moves         []*Store_Move `protobuf:"bytes,3,rep,name=moves,proto3" json:"moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,6 +339,13 @@ func (x *Store) GetBootId() uint64 {
 		return x.BootId
 	}
 	return 0
+}
+
+func (x *Store) GetMoves() []*Store_Move {
+	if x != nil {
+		return x.Moves
+	}
+	return nil
 }
 
 // FormerMember is a store that may hold a copy of a partition of which it is not a member.
@@ -1084,6 +1111,59 @@ func (x *RecordStores_Server) GetRecords() []*StoreRecord {
 	return nil
 }
 
+// Move has the last boot on one server, and the first on the next.
+type Store_Move struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OldBootId     uint64                 `protobuf:"fixed64,1,opt,name=old_boot_id,json=oldBootId,proto3" json:"old_boot_id,omitempty"`
+	NewBootId     uint64                 `protobuf:"fixed64,2,opt,name=new_boot_id,json=newBootId,proto3" json:"new_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Store_Move) Reset() {
+	*x = Store_Move{}
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Store_Move) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Store_Move) ProtoMessage() {}
+
+func (x *Store_Move) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Store_Move.ProtoReflect.Descriptor instead.
+func (*Store_Move) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP(), []int{4, 0}
+}
+
+func (x *Store_Move) GetOldBootId() uint64 {
+	if x != nil {
+		return x.OldBootId
+	}
+	return 0
+}
+
+func (x *Store_Move) GetNewBootId() uint64 {
+	if x != nil {
+		return x.NewBootId
+	}
+	return 0
+}
+
 type CreatePartitions_Members struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stores        []uint64               `protobuf:"fixed64,1,rep,packed,name=stores,proto3" json:"stores,omitempty"`
@@ -1094,7 +1174,7 @@ type CreatePartitions_Members struct {
 
 func (x *CreatePartitions_Members) Reset() {
 	*x = CreatePartitions_Members{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1186,7 @@ func (x *CreatePartitions_Members) String() string {
 func (*CreatePartitions_Members) ProtoMessage() {}
 
 func (x *CreatePartitions_Members) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[16]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1151,7 +1231,7 @@ type PartitionUpdate_Replace struct {
 
 func (x *PartitionUpdate_Replace) Reset() {
 	*x = PartitionUpdate_Replace{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1243,7 @@ func (x *PartitionUpdate_Replace) String() string {
 func (*PartitionUpdate_Replace) ProtoMessage() {}
 
 func (x *PartitionUpdate_Replace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[17]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1297,7 @@ type PartitionUpdate_Release struct {
 
 func (x *PartitionUpdate_Release) Reset() {
 	*x = PartitionUpdate_Release{}
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1309,7 @@ func (x *PartitionUpdate_Release) String() string {
 func (*PartitionUpdate_Release) ProtoMessage() {}
 
 func (x *PartitionUpdate_Release) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[18]
+	mi := &file_internal_catalog_placement_placementpb_placement_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,11 +1349,13 @@ const file_internal_catalog_placement_placementpb_placement_proto_rawDesc = "" +
 	"\fregistration\x18\x02 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
 	"\x05state\x18\x03 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\x12\x1a\n" +
 	"\bdowntime\x18\x04 \x01(\x03R\bdowntime\x12D\n" +
-	"\rstore_records\x18\x05 \x03(\v2\x1f.cowstore.placement.StoreRecordR\fstoreRecords\"h\n" +
+	"\rstore_records\x18\x05 \x03(\v2\x1f.cowstore.placement.StoreRecordR\fstoreRecords\"\xb7\x01\n" +
 	"\vStoreRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\tR\tdirectory\x12+\n" +
-	"\x05state\x18\x03 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xaa\x01\n" +
+	"\x05state\x18\x03 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\x12$\n" +
+	"\x0elisted_boot_id\x18\x04 \x01(\x06R\flistedBootId\x12'\n" +
+	"\x0flost_partitions\x18\x05 \x03(\rR\x0elostPartitions\"\xaa\x01\n" +
 	"\fRecordStores\x12A\n" +
 	"\aservers\x18\x01 \x03(\v2'.cowstore.placement.RecordStores.ServerR\aservers\x1aW\n" +
 	"\x06Server\x12\x12\n" +
@@ -1282,10 +1364,14 @@ const file_internal_catalog_placement_placementpb_placement_proto_rawDesc = "" +
 	"\rSetStoreState\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x127\n" +
 	"\x06record\x18\x02 \x01(\v2\x1f.cowstore.placement.StoreRecordR\x06record\x12\x17\n" +
-	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"8\n" +
+	"\ais_lost\x18\x03 \x01(\bR\x06isLost\"\xb6\x01\n" +
 	"\x05Store\x12\x16\n" +
 	"\x06server\x18\x01 \x01(\tR\x06server\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa9\x01\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x124\n" +
+	"\x05moves\x18\x03 \x03(\v2\x1e.cowstore.placement.Store.MoveR\x05moves\x1aF\n" +
+	"\x04Move\x12\x1e\n" +
+	"\vold_boot_id\x18\x01 \x01(\x06R\toldBootId\x12\x1e\n" +
+	"\vnew_boot_id\x18\x02 \x01(\x06R\tnewBootId\"\xa9\x01\n" +
 	"\fFormerMember\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1e\n" +
 	"\n" +
@@ -1364,7 +1450,7 @@ func file_internal_catalog_placement_placementpb_placement_proto_rawDescGZIP() [
 	return file_internal_catalog_placement_placementpb_placement_proto_rawDescData
 }
 
-var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_catalog_placement_placementpb_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_catalog_placement_placementpb_placement_proto_goTypes = []any{
 	(*Server)(nil),                      // 0: cowstore.placement.Server
 	(*StoreRecord)(nil),                 // 1: cowstore.placement.StoreRecord
@@ -1382,34 +1468,36 @@ var file_internal_catalog_placement_placementpb_placement_proto_goTypes = []any{
 	(*SpaceSample)(nil),                 // 13: cowstore.placement.SpaceSample
 	(*SpaceHistory)(nil),                // 14: cowstore.placement.SpaceHistory
 	(*RecordStores_Server)(nil),         // 15: cowstore.placement.RecordStores.Server
-	(*CreatePartitions_Members)(nil),    // 16: cowstore.placement.CreatePartitions.Members
-	(*PartitionUpdate_Replace)(nil),     // 17: cowstore.placement.PartitionUpdate.Replace
-	(*PartitionUpdate_Release)(nil),     // 18: cowstore.placement.PartitionUpdate.Release
-	(*protocol.ServerRegistration)(nil), // 19: cowstore.ServerRegistration
-	(protocol.ServerState)(0),           // 20: cowstore.ServerState
-	(*protocol.InitialSweepState)(nil),  // 21: cowstore.InitialSweepState
+	(*Store_Move)(nil),                  // 16: cowstore.placement.Store.Move
+	(*CreatePartitions_Members)(nil),    // 17: cowstore.placement.CreatePartitions.Members
+	(*PartitionUpdate_Replace)(nil),     // 18: cowstore.placement.PartitionUpdate.Replace
+	(*PartitionUpdate_Release)(nil),     // 19: cowstore.placement.PartitionUpdate.Release
+	(*protocol.ServerRegistration)(nil), // 20: cowstore.ServerRegistration
+	(protocol.ServerState)(0),           // 21: cowstore.ServerState
+	(*protocol.InitialSweepState)(nil),  // 22: cowstore.InitialSweepState
 }
 var file_internal_catalog_placement_placementpb_placement_proto_depIdxs = []int32{
-	19, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
-	20, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
+	20, // 0: cowstore.placement.Server.registration:type_name -> cowstore.ServerRegistration
+	21, // 1: cowstore.placement.Server.state:type_name -> cowstore.ServerState
 	1,  // 2: cowstore.placement.Server.store_records:type_name -> cowstore.placement.StoreRecord
-	20, // 3: cowstore.placement.StoreRecord.state:type_name -> cowstore.ServerState
+	21, // 3: cowstore.placement.StoreRecord.state:type_name -> cowstore.ServerState
 	15, // 4: cowstore.placement.RecordStores.servers:type_name -> cowstore.placement.RecordStores.Server
 	1,  // 5: cowstore.placement.SetStoreState.record:type_name -> cowstore.placement.StoreRecord
-	5,  // 6: cowstore.placement.Partition.former_members:type_name -> cowstore.placement.FormerMember
-	19, // 7: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
-	16, // 8: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
-	21, // 9: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
-	17, // 10: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
-	18, // 11: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
-	11, // 12: cowstore.placement.UpdatePartitions.updates:type_name -> cowstore.placement.PartitionUpdate
-	13, // 13: cowstore.placement.SpaceHistory.samples:type_name -> cowstore.placement.SpaceSample
-	1,  // 14: cowstore.placement.RecordStores.Server.records:type_name -> cowstore.placement.StoreRecord
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	16, // 6: cowstore.placement.Store.moves:type_name -> cowstore.placement.Store.Move
+	5,  // 7: cowstore.placement.Partition.former_members:type_name -> cowstore.placement.FormerMember
+	20, // 8: cowstore.placement.RegisterServer.registration:type_name -> cowstore.ServerRegistration
+	17, // 9: cowstore.placement.CreatePartitions.partitions:type_name -> cowstore.placement.CreatePartitions.Members
+	22, // 10: cowstore.placement.CreatePartitions.initial_sweep_state:type_name -> cowstore.InitialSweepState
+	18, // 11: cowstore.placement.PartitionUpdate.replace:type_name -> cowstore.placement.PartitionUpdate.Replace
+	19, // 12: cowstore.placement.PartitionUpdate.release:type_name -> cowstore.placement.PartitionUpdate.Release
+	11, // 13: cowstore.placement.UpdatePartitions.updates:type_name -> cowstore.placement.PartitionUpdate
+	13, // 14: cowstore.placement.SpaceHistory.samples:type_name -> cowstore.placement.SpaceSample
+	1,  // 15: cowstore.placement.RecordStores.Server.records:type_name -> cowstore.placement.StoreRecord
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_placement_placementpb_placement_proto_init() }
@@ -1434,7 +1522,7 @@ func file_internal_catalog_placement_placementpb_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_placement_placementpb_placement_proto_rawDesc), len(file_internal_catalog_placement_placementpb_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
