@@ -2,10 +2,12 @@ package scale_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,14 +17,20 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
+var workloadNames = flag.String("workloads", "warm-up,commits,creations,lookups", "of BenchmarkUniformCatalogLoad")
+
 // BenchmarkUniformCatalogLoad reports the rate and the leader's CPU time of requests that miss every cache.
 func BenchmarkUniformCatalogLoad(b *testing.B) {
 	large := startCatalog(b, namespace{uint64(scaleCount(targetFilesPerDirectory))})
 	pickUniform := func(worker *load.Worker, count int) int { return worker.Random.IntN(count) }
-	large.measureCost("warm-up", large.newCommitLoad(pickUniform))
-	large.measureCost("commits", large.newCommitLoad(pickUniform))
-	large.measureCost("creations", large.newCreationLoad(pickUniform))
-	large.measureCost("lookups", large.newLookupLoad(pickUniform))
+	workloads := map[string]load.Workload{
+		"warm-up": large.newCommitLoad(pickUniform), "commits": large.newCommitLoad(pickUniform),
+		"creations": large.newCreationLoad(pickUniform), "lookups": large.newLookupLoad(pickUniform),
+	}
+	for name := range strings.SplitSeq(*workloadNames, ",") {
+		require.Contains(b, workloads, name)
+		large.measureCost(name, workloads[name])
+	}
 	reportPeakMemory(b, "leader", large.getNode(leaderName).PID)
 	large.measureRestart()
 }

@@ -85,6 +85,7 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	c.importFiles(leaderName, cmp.Or(*cacheDirectory, b.TempDir()))
 	require.NoError(b, c.StartNode(b.Context(), leaderName))
 
+	b.Logf("leader-pid=%d", c.getNode(leaderName).PID)
 	for range clientCount {
 		c.clients = append(c.clients, c.Dial(b))
 	}

@@ -38,7 +38,8 @@ type DirtyRow struct {
 func MarkDirty(tx *state.Tx, family block.FamilyID) { putDirtyRow(tx, family, RequiresWholeMark) }
 
 func putDirtyRow(tx *state.Tx, family block.FamilyID, cause DirtyCause) {
-	key := state.NewKey(GetNextCycle(tx), uint64(family))
+	// The last number makes room for cause, so that key stays on the stack.
+	key := state.NewKey(GetNextCycle(tx), uint64(family), 0)[:16]
 	if cause != RequiresWholeMark && state.GetLevel(tx) >= feature.Level3 {
 		key = append(key, byte(cause))
 	}

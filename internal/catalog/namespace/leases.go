@@ -26,6 +26,16 @@ var leaseClients = state.NewTable[protocol.ClientInfo](143)
 type lease struct {
 	*catalogpb.Lease
 	id block.LeaseID
+	// closed is the decoded form of Closed if isDecoded.
+	closed    frontier.Set
+	isDecoded bool
+}
+
+func (l *lease) getClosedSet() frontier.Set {
+	if !l.isDecoded {
+		l.closed, l.isDecoded = decodeClosedSet(l.Lease), true
+	}
+	return l.closed
 }
 
 // loadLease returns nil if the lease was never issued or its row has been deleted.
@@ -80,7 +90,7 @@ func (l *lease) hasClosed(transactions ...uint64) bool {
 	if len(transactions) == 0 {
 		return false
 	}
-	closed := decodeClosedSet(l.Lease)
+	closed := l.getClosedSet()
 	return slices.ContainsFunc(transactions, func(transaction uint64) bool {
 		return closed.Contains(block.TransactionID(transaction))
 	})
@@ -89,14 +99,14 @@ func (l *lease) hasClosed(transactions ...uint64) bool {
 // closeTransactions never fails, because its callers have already committed. A lease whose set outgrows the limit ends
 // instead, since every commit rewrites the set.
 func (l *lease) closeTransactions(transactions ...uint64) {
-	ranges := slices.Clip(decodeClosedSet(l.Lease).Ranges())
+	ranges := make([]frontier.Range, 0, 1)
 	for _, transaction := range transactions {
 		ranges = append(ranges, frontier.Range{
 			First: block.TransactionID(transaction), End: block.TransactionID(transaction) + 1,
 		})
 	}
-	closed := frontier.NewSet(ranges...)
-	l.Closed = closed.Encode()
+	closed := l.getClosedSet().Union(ranges...)
+	l.closed, l.Closed = closed, closed.Encode()
 	err := limits.Check("number of open transactions", len(closed.Ranges())-1, limits.MaxOpenTransactionsPerLease)
 	if err != nil {
 		l.EndReason = err.Error()

@@ -104,7 +104,7 @@ func (l *lease) dropResults(tx *state.Tx, request *protocol.RenewLeaseRequest) {
 			results.Delete(tx, key)
 		}
 	}
-	closed := decodeClosedSet(l.Lease)
+	closed := l.getClosedSet()
 	for _, transaction := range request.ReceivedTransactions {
 		// While its transaction is open, a cached refusal is what stops a duplicate from committing (R7).
 		if closed.Contains(block.TransactionID(transaction)) {

@@ -15,7 +15,7 @@ type Checkpoint struct {
 // command must not roll back an earlier write afterwards.
 func (m *Machine) SaveCheckpoint(tx *Tx) {
 	snapshot := *tx.view
-	snapshot.activeEnd = snapshot.active.takeSnapshot()
+	snapshot.activeEnd, snapshot.singletons = snapshot.active.takeSnapshot(), nil
 	snapshot.base.referenceCount.Add(1)
 	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot}).Close()
 }

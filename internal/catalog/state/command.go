@@ -54,7 +54,8 @@ func (c Command[Request, Response]) registerGuarded(
 					return err
 				}
 				var request any
-				if request, response, err = apply(tx, decodeCommand[Request](encoded)); err == nil && machine.guard != nil {
+				request, response, err = apply(tx, takeRequest[Request](&machine.prefetcher.decoded, encoded))
+				if err == nil && machine.guard != nil {
 					err = machine.guard(tx, request, response)
 				}
 				return err

@@ -56,6 +56,7 @@ type Machine struct {
 	flushErrors chan error
 	// tx is reused by every Apply.
 	tx          Tx
+	singletons  singletonCache
 	staging     staging
 	stagedFiles []string
 	checkpoint  atomic.Pointer[Checkpoint]
@@ -263,6 +264,7 @@ func (m *Machine) beginBatch() *Tx {
 	tx := &m.tx
 	tx.view = m.storage.acquireView()
 	tx.output, tx.activeEnd = tx.active, allWrites
+	m.singletons.attachView(tx.view)
 	return tx
 }
 

@@ -21,14 +21,16 @@ const (
 )
 
 // RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
-// cache, and cannot change a result.
+// cache. The applier may get the same Request, which read must neither modify nor keep.
 func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func(Reader, *Request)) {
 	machine.prefetcher.handlers[c.id] = func(encoded []byte) {
 		_ = machine.catchDamage(errcode.Unavailable, func() error {
 			snapshot := machine.storage.acquireView()
 			defer snapshot.release()
 			snapshot.isPrefetch = true
-			read(snapshot, decodeCommand[Request](encoded))
+			request := decodeCommand[Request](encoded)
+			read(snapshot, request)
+			machine.prefetcher.decoded.keepRequest(encoded, request)
 			return nil
 		})
 	}
@@ -76,6 +78,7 @@ type prefetcher struct {
 	handlers                 map[uint8]func(encoded []byte)
 	isEnabled, isApplierBusy atomic.Bool
 	commands                 chan []byte
+	decoded                  decodedCommands
 	workers                  sync.WaitGroup
 
 	// These belong to the applier.

@@ -23,8 +23,8 @@ type view struct {
 	// frozen is ordered from the newest buffer to the oldest.
 	frozen []*writeBuffer
 	base   *baseSnapshot
-	// newKeyCount counts the keys that the Tx with this view has added to its buffer.
-	newKeyCount int
+	// singletons is nil outside the applier.
+	singletons *singletonCache
 	// isPrefetch is true if nothing waits for the view's reads.
 	isPrefetch bool
 	// meter is nil outside RunMetered.
@@ -62,17 +62,38 @@ func (v *view) visitBuffers(yield func(*writeBuffer, position) bool) {
 	}
 }
 
+// publishOwnKeys is publishRange for the buffers that the view's own goroutine writes.
+func (v *view) publishOwnKeys(lower, upper []byte) (keyCount int) {
+	if v.activeEnd == allWrites {
+		keyCount = v.active.publishRange(lower, upper)
+	}
+	if v.private != nil {
+		keyCount += v.private.publishRange(lower, upper)
+	}
+	return keyCount
+}
+
 // get returns a value that the caller must not modify.
 func (v *view) get(key []byte) (value []byte, exists bool) {
 	if v.reads != nil {
 		return v.reads.readRow(key, true)
 	}
+	var found row
+	if len(key) == 1 && v.singletons != nil && v.singletons.owner == v {
+		found = v.singletons.getRow(key)
+	} else {
+		found = v.findRow(key)
+	}
+	return found.value, found.exists
+}
+
+func (v *view) findRow(key []byte) row {
 	hash := hashKey(key)
 	found, isWritten := v.findWrite(hash, key)
 	if !isWritten {
 		found = v.base.cache.getRow(v.base.files, v.active.generation, hash, key, v.isPrefetch)
 	}
-	return found.value, found.exists
+	return found
 }
 
 // has is get for a caller that does not depend on the value.

@@ -55,7 +55,8 @@ func (v *view) mergeWrites(storedRows iter.Seq2[[]byte, []byte], lower, upper []
 type bufferCursor struct {
 	view         *view
 	lower, upper []byte
-	// firstKeys has each buffer's last result of findFirstKey, when the view had newKeyCount.
+	// firstKeys has each buffer's last result of findFirstKey, when the view's output had newKeyCount keys in the
+	// scanned tables.
 	firstKeys   [][]byte
 	newKeyCount int
 	// lowest is the last result of findKey, or nil.
@@ -67,7 +68,9 @@ func (c *bufferCursor) passKey(key []byte) { c.lower = append(append(c.lower[:0]
 // findKey returns the lowest key from lower on that may have a write in the view, or else upper. A command's scan sees
 // the writes that its loop body makes ahead of its position.
 func (c *bufferCursor) findKey() []byte {
-	if c.newKeyCount == c.view.newKeyCount && bytes.Compare(c.lowest, c.lower) >= 0 {
+	newKeyCount := c.view.publishOwnKeys(c.lower, c.upper)
+	hasNewKeys := c.newKeyCount != newKeyCount
+	if c.newKeyCount = newKeyCount; !hasNewKeys && bytes.Compare(c.lowest, c.lower) >= 0 {
 		return c.lowest
 	}
 	lowest, index := c.upper, 0
@@ -75,8 +78,8 @@ func (c *bufferCursor) findKey() []byte {
 		if index == len(c.firstKeys) {
 			c.firstKeys = append(c.firstKeys, nil)
 		}
-		if index == 0 && c.newKeyCount != c.view.newKeyCount || bytes.Compare(c.firstKeys[index], c.lower) < 0 {
-			c.firstKeys[index], c.newKeyCount = buffer.findFirstKey(c.lower, c.upper), c.view.newKeyCount
+		if index == 0 && hasNewKeys || bytes.Compare(c.firstKeys[index], c.lower) < 0 {
+			c.firstKeys[index] = buffer.findFirstKey(c.lower, c.upper)
 		}
 		if bytes.Compare(c.firstKeys[index], lowest) < 0 {
 			lowest = c.firstKeys[index]

@@ -54,7 +54,7 @@ func (t *Tx) Try(change func() error) error {
 func (t *Tx) rollBack(recordCount int) {
 	for _, undone := range slices.Backward(t.undoLog[recordCount:]) {
 		if undone.added != 0 {
-			t.output.removeWrite(undone.added, undone.replaced)
+			t.singletons.forgetRow(t.output.removeWrite(undone.added, undone.replaced))
 		} else {
 			undone.counts.add(undone.number, -undone.difference)
 		}
@@ -65,8 +65,6 @@ func (t *Tx) rollBack(recordCount int) {
 // writeRow copies key and next.
 func (t *Tx) writeRow(key []byte, next row) {
 	added, replaced := t.output.addWrite(key, next)
-	if replaced == 0 {
-		t.newKeyCount++
-	}
+	t.singletons.forgetRow(key)
 	t.undoLog = append(t.undoLog, undoRecord{added: added, replaced: replaced})
 }

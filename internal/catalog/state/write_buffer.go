@@ -21,8 +21,18 @@ type writeBuffer struct {
 	recordTable
 	// snapshotEnd is the last result of takeSnapshot.
 	snapshotEnd position
-	// tables is indexed by prefix.
-	tables [256]tableKeys
+	// tables and newKeys are indexed by prefix.
+	tables  [256]tableKeys
+	newKeys [256]newKeys
+	// changedPrefixes has each prefix with unpublished keys, and possibly others.
+	changedPrefixes []byte
+}
+
+// newKeys belongs to the writer, which takes a table's lock once for each batch and not for each key.
+type newKeys struct {
+	unpublished []position
+	// count includes the published keys.
+	count int
 }
 
 // tableKeys lists the keys of one table that have been written, even if that was rolled back.
@@ -46,8 +56,30 @@ func newWriteBuffer(generation uint64, expectedKeyCount int) *writeBuffer {
 
 // takeSnapshot returns the end at which a reader sees the writes so far. Only the writer calls it.
 func (b *writeBuffer) takeSnapshot() position {
-	b.snapshotEnd = b.end
+	for _, prefix := range b.changedPrefixes {
+		b.publishKeys(prefix)
+	}
+	b.changedPrefixes, b.snapshotEnd = b.changedPrefixes[:0], b.end
 	return b.end
+}
+
+// publishKeys shows a table's new keys to findFirstKey. Only the writer calls it.
+func (b *writeBuffer) publishKeys(prefix byte) {
+	if keys, table := &b.newKeys[prefix], &b.tables[prefix]; len(keys.unpublished) > 0 {
+		table.unsortedMutex.Lock()
+		table.unsorted = append(table.unsorted, keys.unpublished...)
+		table.unsortedMutex.Unlock()
+		keys.unpublished = keys.unpublished[:0]
+	}
+}
+
+// publishRange is publishKeys for the tables that overlap [lower, upper). It returns their number of keys.
+func (b *writeBuffer) publishRange(lower, upper []byte) (keyCount int) {
+	for prefix := int(lower[0]); bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
+		b.publishKeys(byte(prefix))
+		keyCount += b.newKeys[prefix].count
+	}
+	return keyCount
 }
 
 // addWrite copies key and next. replaced is 0 if key had no write.
@@ -60,20 +92,22 @@ func (b *writeBuffer) addWrite(key []byte, next row) (added, replaced position) 
 	}
 	added = b.appendRecord(key, next, previous)
 	b.setSlot(slot, hash, added)
-	if table := &b.tables[key[0]]; replaced == 0 {
-		table.unsortedMutex.Lock()
-		table.unsorted = append(table.unsorted, added)
-		table.unsortedMutex.Unlock()
+	if keys := &b.newKeys[key[0]]; replaced == 0 {
+		if len(keys.unpublished) == 0 {
+			b.changedPrefixes = append(b.changedPrefixes, key[0])
+		}
+		keys.unpublished, keys.count = append(keys.unpublished, added), keys.count+1
 	}
 	return added, replaced
 }
 
-// removeWrite rolls back the newest write that is still in effect.
-func (b *writeBuffer) removeWrite(added, replaced position) {
-	key, _, _ := b.readRecord(added)
+// removeWrite rolls back the newest write that is still in effect, and returns its key.
+func (b *writeBuffer) removeWrite(added, replaced position) (key []byte) {
+	key, _, _ = b.readRecord(added)
 	hash := hashKey(key)
 	slot, _ := b.findSlot(hash, key)
 	b.setSlot(slot, hash, replaced)
+	return key
 }
 
 // findWrite returns the newest write of key in the snapshot that has end.
@@ -88,8 +122,8 @@ func (b *writeBuffer) findWrite(hash uint64, key []byte, end position) (_ row, i
 	return row{}, false
 }
 
-// findFirstKey returns the lowest key in [lower, upper) that has been written at any time, or else upper. Neither bound
-// is empty.
+// findFirstKey returns the lowest key in [lower, upper) that has been published at any time, or else upper. Neither
+// bound is empty.
 func (b *writeBuffer) findFirstKey(lower, upper []byte) []byte {
 	for prefix := int(lower[0]); bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
 		if key := b.findKeyInTable(&b.tables[prefix], lower, upper); key != nil && bytes.Compare(key, upper) < 0 {

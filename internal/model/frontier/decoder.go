@@ -2,6 +2,7 @@ package frontier
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -25,9 +26,10 @@ func (d *decoder) readNumber() uint64 {
 }
 
 func (d *decoder) readSet() Set {
-	var ranges []Range
 	var previousEnd block.TransactionID
-	for count := d.readNumber(); count > 0 && !d.malformed; count-- {
+	count := d.readNumber()
+	ranges := slices.Grow([]Range(nil), int(min(count, uint64(len(d.input)-d.offset))))
+	for ; count > 0 && !d.malformed; count-- {
 		first := previousEnd + block.TransactionID(d.readNumber())
 		end := first + block.TransactionID(d.readNumber())
 		if end <= first || len(ranges) > 0 && first <= previousEnd {

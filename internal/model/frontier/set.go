@@ -20,9 +20,20 @@ type Set struct {
 }
 
 // NewSet returns the union of ranges, which may overlap and be in any order.
-func NewSet(ranges ...Range) Set {
-	sorted := slices.Clone(ranges)
-	slices.SortFunc(sorted, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
+func NewSet(ranges ...Range) Set { return Set{}.Union(ranges...) }
+
+// Union returns the union of s and ranges, which may overlap and be in any order.
+func (s Set) Union(ranges ...Range) Set {
+	compareFirst := func(a, b Range) int { return cmp.Compare(a.First, b.First) }
+	sorted := append(make([]Range, 0, len(s.ranges)+len(ranges)), s.ranges...)
+	if len(ranges) == 1 {
+		// Each commit adds one range, for which a sort would take several times as long.
+		index, _ := slices.BinarySearchFunc(sorted, ranges[0], compareFirst)
+		sorted = slices.Insert(sorted, index, ranges[0])
+	} else {
+		sorted = append(sorted, ranges...)
+		slices.SortFunc(sorted, compareFirst)
+	}
 	merged := sorted[:0]
 	for _, next := range sorted {
 		switch last := len(merged) - 1; {
@@ -40,9 +51,7 @@ func NewSet(ranges ...Range) Set {
 }
 
 // Add inserts [first, end). It copies the set, so build a large one with NewSet.
-func (s *Set) Add(first, end block.TransactionID) {
-	*s = NewSet(append(slices.Clip(s.ranges), Range{first, end})...)
-}
+func (s *Set) Add(first, end block.TransactionID) { *s = s.Union(Range{first, end}) }
 
 // Contains reports whether id is in the set.
 func (s Set) Contains(id block.TransactionID) bool {
