@@ -159,3 +159,7 @@ block servers refused 8,900 requests a second, up to 2,700 on one host, and lead
 | The proxies' hosts limit an overload | 15 of their 192 cores were idle in run 1's |
 
 For the next run: put the ramp and the strict writers before the overload, give the history checker 90 s, and verify with `verify --start`.
+
+**The fourth question,** written before run 4: with hedged marks, a quiet full cluster, a faster failover, staged commits and serial patches, do the limits return in time after each fault, and does GC survive the overload and
+the power loss? At which rate does the cluster fail, and do the limits hold when all file data bypasses the proxies? Three starved load hosts made 1.13 of run 3's 1.61% of slow reads, so is the reads' tail gone on 64 smaller load hosts?
+Each of these failed only with 10,000 clients' packets and hosts of unequal speed, so the servers are the same. Half of the load hosts have 4 cores and half 6, and one block server host of each rack runs with `GOMAXPROCS=1`. The phases are short, about 11 minutes in all.

@@ -24,7 +24,7 @@ fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
 # The overload and the power loss come late, because their garbage can fill the stores.
 schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 105 100" "ramp-150 20 150"
+  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100" "ramp-150 20 150"
   "ramp-200 20 200" "idle 130 0" "warm-up 10 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100"
   "direct-start 20 100" "direct 60 100")
 # This direct_transfer_size holds from the phase direct-start on, so that all file data bypasses the proxies.

@@ -2,7 +2,7 @@
 # The phases of fleet_schedule.sh that add a second load beside the main one. The counts are those of all hosts.
 #
 #   merged-commits   merged_rate commits a second on three files
-#   strict-writers   strict_writer_count writers on one file, who begin commits for a tenth of the phase
+#   strict-writers   strict_writer_count writers on one file, who begin commits for half of the phase
 #   large-commits    large_commit_count commits of 10,000 files in flight, for a third of the phase
 
 # Clients connect and create their files in this time.
@@ -21,7 +21,7 @@ run_side_load() {
       flags=("${shared[@]}" --files 3 --rate "$count" --clients 25 --duration "${seconds}s") ;;
     strict-writers)
       count=$(compute_share "$strict_writer_count")
-      flags=("${shared[@]}" --strict --concurrency "$count" --clients "$count" --duration "$((seconds / 10 + 1))s") ;;
+      flags=("${shared[@]}" --strict --concurrency "$count" --clients "$count" --duration "$((seconds / 2))s") ;;
     large-commits)
       count=$(compute_share "$large_commit_count")
       flags=(large-commit --concurrency "$count" --clients "$count" --duration "$((seconds / 3))s") ;;
