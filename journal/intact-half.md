@@ -26,4 +26,4 @@ An old disk can look intact, so the rule is not used where it is not needed: the
 
 **Checks.** Both seeds pass with the change on the code that showed them. Without the test of the previous membership, `TestHalfOfTheVotersDoNotSufficeAfterAPromotion` fails.
 The random tests of consensus lost nothing on the seeds 1000 to 1999, with the first form of the last condition. Seed 1877 of the disasters fails for an alert: the only voter loses its disk while a learner is
-empty, and that learner reports `catalog_not_member` where the test expects `catalog_disk_unverified`. The new rule does not apply there. It is not fixed.
+empty, and that learner reports `catalog_not_member` where the test expects `catalog_disk_unverified`. The new rule does not apply there. It was [fixed later](bugs/bug-rejoin-3-empty-learner-names-wrong-alert.md).

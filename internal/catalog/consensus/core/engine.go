@@ -179,6 +179,7 @@ func (n *Engine) beginIncarnation(first *write, next func()) {
 }
 
 func (n *Engine) startRaft() {
+	n.status.recoveredMembership = n.status.getNewestMembership()
 	n.recovery, n.lastIndex = nil, n.storage.getEnd().index
 	n.applier.restart(n.storage.applied, n.storage.membership)
 	n.raft, n.failure = raft.NewRawNode(&raft.Config{

@@ -45,7 +45,11 @@ func (n *Engine) Statistics() Statistics {
 }
 
 // statusReporter derives the state of each member from the health reports.
-type statusReporter struct{ engine *Engine }
+type statusReporter struct {
+	engine *Engine
+	// recoveredMembership is the one that the last recovery found, or nil.
+	recoveredMembership *consensuspb.Membership
+}
 
 // describeState returns the part of a Health that is not a measurement.
 func (s *statusReporter) describeState() *consensuspb.Health {
@@ -73,7 +77,8 @@ func (s *statusReporter) getNewestMembership() *consensuspb.Membership {
 	if n.recovery != nil {
 		return n.recovery.membership
 	}
-	return n.storage.membership
+	// A learner that waits for its first snapshot has stored no membership.
+	return cmp.Or(n.storage.membership, s.recoveredMembership)
 }
 
 // getHealth returns a member's last report, or nil if it is down.
