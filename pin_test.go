@@ -84,6 +84,33 @@ func TestRestoredFileCanBeLockedAfterItIsPurged(t *testing.T) {
 	})
 }
 
+func TestFileThatWasSavedByRenameCanBeLockedAfterItIsPurged(t *testing.T) {
+	for _, isRemoved := range []bool{true, false} {
+		runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+			saveByRename := func() {
+				client.MustUpdate(func(transaction *cowstore.Transaction) error {
+					return getError(transaction.Create(t.Context(), "/temporary"))
+				})
+				client.MustUpdate(func(transaction *cowstore.Transaction) error {
+					return transaction.Rename("/temporary", "/a", cowstore.Force())
+				})
+			}
+			saveByRename()
+			denyPath(t, cluster, "/secret")
+			reader := client.MustOpen("/a")
+			if isRemoved {
+				removeAsOtherUser(t, cluster, "/a")
+			} else {
+				saveByRename()
+			}
+			time.Sleep(3 * leaseTTL)
+			lock := client.NewLock(reader.Info(), cowstore.LockOptions{})
+			require.NoError(t, getError(lock.Acquire(t.Context(), cowstore.LockShared, cowstore.Range{})))
+			require.NoError(t, errors.Join(lock.Close(), reader.Close()))
+		})
+	}
+}
+
 func TestKeepOpenReportsTheLimitOnOpenVersions(t *testing.T) {
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		commitFiles := func(directory, fileCount int) error {

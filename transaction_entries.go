@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -45,7 +46,11 @@ func (t *Transaction) Remove(path string, options ...OperationOption) error {
 		return err
 	}
 	encoded := parsed.encode(nil)
-	encoded.Kind = &protocol.Operation_Remove{Remove: &protocol.Remove{Recursive: parsed.has(kindRecursive)}}
+	removal := &protocol.Remove{Recursive: parsed.has(kindRecursive)}
+	if t.lease.Level >= feature.Level3 {
+		removal.ClientTime = uint64(t.client.options.scheduler.Now().Milliseconds()) + 1
+	}
+	encoded.Kind = &protocol.Operation_Remove{Remove: removal}
 	return t.addOperation(operation{encoded: encoded})
 }
 

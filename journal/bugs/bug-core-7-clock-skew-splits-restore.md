@@ -1,6 +1,6 @@
 # core-7: Clock skew makes `restore -r` restore part of a removal
 
-Status: open
+Status: fixed
 
 The tester of the core, a model, found it. The pause between two removals was measured with the wall clocks of two leaders.
 
@@ -17,7 +17,7 @@ replica that starts asks each for its estimate before it counts that witness's a
 `TestRestartedReplicaAdoptsTheClockThatAWitnessSampled` was seen to fail without that, and the earlier script passed 5 of 5 runs. Cost: one
 more call to each witness at a start.
 
-What remains: if every witness also restarts within those 10 s, no node has another clock to compare, and the nodes are as after a real
+What remained: if every witness also restarts within those 10 s, no node has another clock to compare, and the nodes are as after a real
 outage, which must count as a pause (api-2). A backward step can hide a pause of under two epochs. Only the client knows the pause then.
 Storing its monotonic time needs a feature level, and letting it choose the commit's time would let it forge the audit log.
 
@@ -25,3 +25,10 @@ Storing its monotonic time needs a feature level, and letting it choose the comm
 script still showed the bug, in one run, and the reason was not found. From reading, it is also unsafe: if the witnesses' clocks are behind
 the leader's, a real outage would count as no pause, which is api-2. Saving the estimate with the boot ID was not tried; it would cover
 restarts of processes, but not of machines.
+
+**Fix.** At level 3 each removal carries the client's monotonic time, and the trash row stores it beside the leader's. It decides only which of that lease's
+own removals belong together, so a false one forges nothing. No server's clock matters then, and the leader no longer holds back audit times after a step.
+The epochs remain a lower bound, because a monotonic clock stops in a suspend. The mechanisms above still serve level 2.
+
+A number for each series of removals would be 2 bytes smaller, but puts the 10 s in every client, and needs state there. Cost: about 4 bytes in a trash row.
+`TestClientTimesOverruleEveryClockOfTheServers` covers a step in each direction, and the script passed on real processes.

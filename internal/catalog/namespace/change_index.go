@@ -63,10 +63,11 @@ func buildIndexRange(reader state.Reader, bounds rangeBounds) (command *catalogp
 	command = &catalogpb.IndexChanges{IndexedPosition: indexedChangePosition.Get(reader)}
 	after := max(command.IndexedPosition, changeLogStart.Get(reader, nil).GetPosition())
 	rootKey := protocol.ListFeedKeys("/")[0]
-	positionsByKey := map[uint32][]uint64{}
+	positionsByKey, charges := map[uint32][]uint64{}, historyCharges{}
 	var changeCount, postingCount int
 	for key, record := range changeRecords.Scan(reader, newRecordKey(after+1), nil) {
 		position := decodePosition(key)
+		charges.addRecord(record)
 		for _, change := range record.Changes {
 			for changeKey := range protocol.ScanChangeKeys(change) {
 				positions := positionsByKey[changeKey]
@@ -84,7 +85,7 @@ func buildIndexRange(reader state.Reader, bounds rangeBounds) (command *catalogp
 	if !isFull && changeCount < bounds.minChangeCount {
 		return nil, false
 	}
-	command.Rows = encodeIndexRows(after, positionsByKey)
+	command.Rows, command.Charges = encodeIndexRows(after, positionsByKey), charges.encode()
 	return command, isFull
 }
 
@@ -115,9 +116,10 @@ func applyIndexChanges(tx *state.Tx, command *catalogpb.IndexChanges) (*protocol
 		changeIndex.Put(tx, state.NewKey(uint64(row.Bucket), command.EndPosition), row)
 		taskKey = append(taskKey, byte(row.Bucket))
 	}
+	applyHistoryCharges(tx, command.Charges)
 	// purgeQueue waits for the records of the same epoch, so no record outlasts its postings.
 	purgeQueue.push(tx, GetEpoch(tx), lastID.Increment(tx),
-		&catalogpb.Task{Kind: catalogpb.Task_DELETE_CHANGE_INDEX, Key: taskKey})
+		&catalogpb.Task{Kind: catalogpb.Task_DELETE_CHANGE_INDEX, Key: taskKey, Charges: command.Charges})
 	return &protocol.Empty{}, nil
 }
 

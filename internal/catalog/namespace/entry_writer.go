@@ -198,7 +198,7 @@ func (w *entryWriter) supersedeVersion(target *resolvedPath, path string, shared
 		row.CommitTime, row.Path = file.CommitTime, path
 	}
 	if w.keepsHistory() {
-		row.EndRevision, row.SharedBytes = w.tx.Revision(), sharedBytes
+		row.EndRevision, row.SharedBytes, row.Identity = w.tx.Revision(), sharedBytes, file.Identity
 		if w.hasSnapshots {
 			describeLastEntry(row, target.getParentInode(), file)
 		}

@@ -130,8 +130,8 @@ func (l *lease) save(tx *state.Tx) {
 		leaseQueue.push(tx, epoch, uint64(l.id), &catalogpb.Task{Kind: catalogpb.Task_RELEASE_PINS})
 	}
 	firstTransaction, _ := l.id.Transactions()
-	leaseQueue.push(tx, epoch+GetSettings(tx).CountEpochs(endedLeaseRetention), uint64(l.id),
-		&catalogpb.Task{Kind: catalogpb.Task_DELETE_LEASE, Key: state.NewKey(uint64(firstTransaction))})
+	deletion := &catalogpb.Task{Kind: catalogpb.Task_DELETE_LEASE, Key: state.NewKey(uint64(firstTransaction))}
+	leaseQueue.push(tx, epoch+GetSettings(tx).CountEpochs(chargeEndedLease(tx, l.User, deletion)), uint64(l.id), deletion)
 }
 
 // extend saves the lease with a full lease_ttl. A later change of the setting does not shorten it.

@@ -61,10 +61,12 @@ func FindLockedFile(
 	return path, nil, checkLockGrant(permissions, path, set)
 }
 
-// isLockedFilePinned accepts both kinds of identity: a file's inode, and the version with which it was restored.
+// isLockedFilePinned also accepts a file's inode, and the version with which it was restored, because versions that
+// ended below feature level 3 record no identity.
 func isLockedFilePinned(reader state.Reader, set *protocol.LockSet) bool {
 	return slices.ContainsFunc(pins.Get(reader, state.NewKey(set.Lease)).GetVersions(), func(version uint64) bool {
-		return version == set.Identity || versions.Get(reader, state.NewKey(version)).GetInode() == set.Identity
+		row := versions.Get(reader, state.NewKey(version))
+		return version == set.Identity || row.GetInode() == set.Identity || row.GetIdentity() == set.Identity
 	})
 }
 

@@ -148,11 +148,12 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*cata
 		}
 		displacingRevision := cmp.Or(row.EndRevision, item.DeletedRevision)
 		if row.SupersededEpoch == 0 {
-			if !unlinkDeletedFile(&writer, item) {
+			file := unlinkDeletedFile(&writer, item)
+			if file == nil {
 				continue
 			}
 			// The file may have been restored and deleted again since the scan, so only its locations tell the true end.
-			row.EndRevision, row.Path = tx.Revision(), item.DeletedPath
+			row.EndRevision, row.Path, row.Identity = tx.Revision(), item.DeletedPath, file.Identity
 		}
 		row.IsRetiredEarly, row.Size = true, getRoot(tx, row.Family, item.Version).Size
 		versions.Put(tx, key, row)
@@ -170,15 +171,15 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*cata
 	return retired, nil
 }
 
-// unlinkDeletedFile reports whether item names a file that is still deleted, and then removes that file's row.
-func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item) bool {
+// unlinkDeletedFile removes and returns the file that item names, or returns nil unless that is still deleted.
+func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item) *protocol.FileInfo {
 	tx := writer.tx
 	file := trash.Get(tx, item.TrashKey).GetFile()
 	if len(item.EntryKey) > 0 {
 		file = entries.Get(tx, item.EntryKey)
 	}
 	if file.GetVersion() != item.Version {
-		return false
+		return nil
 	}
 	if len(item.EntryKey) == 0 {
 		writer.untrashEntry(item.TrashKey)
@@ -190,13 +191,13 @@ func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item)
 		locations.Put(tx, locationKey, location)
 		updateUsage(tx, ancestors, getUsage(tx, file), usage{})
 	} else {
-		return false
+		return nil
 	}
 	refundMetadata(tx, file)
 	// The grants for the file's changes depend on its location, which therefore outlasts their records.
 	purgeQueue.push(tx, GetEpoch(tx), lastID.Increment(tx),
 		&catalogpb.Task{Kind: catalogpb.Task_DELETE_LOCATION, Key: state.NewKey(file.Inode)})
-	return true
+	return file
 }
 
 // resetTurnover clears the sums of the quotas at and below path.

@@ -28,15 +28,24 @@ const (
 
 // removal describes a trash row.
 type removal struct {
-	key   state.Key
-	time  int64
-	epoch uint64
+	key               state.Key
+	time              int64
+	epoch, clientTime uint64
 }
 
-// measurePause returns the time from r to next. The epochs give a lower bound, in case a clock went back. They give no
-// upper bound, because they stop in an outage: removalClock prevents a forward step.
+func newRemoval(key state.Key, row *catalogpb.TrashEntry) removal {
+	return removal{key: key, time: row.RemovedTime, epoch: row.DeletedEpoch, clientTime: row.ClientTime}
+}
+
+// measurePause returns the time from r to next, by the client's monotonic clock or else by the leaders' wall clocks, of
+// which removalClock prevents a forward step. The epochs give a lower bound, in case a clock stopped or went back.
+// They give no upper bound, because they stop in an outage.
 func (r removal) measurePause(next removal, epochInterval time.Duration) time.Duration {
-	return max(time.Duration(next.time-r.time), time.Duration(next.epoch-r.epoch)*epochInterval-epochInterval)
+	pause := time.Duration(next.time - r.time)
+	if r.clientTime != 0 && next.clientTime != 0 {
+		pause = time.Duration(next.clientTime-r.clientTime) * time.Millisecond
+	}
+	return max(pause, time.Duration(next.epoch-r.epoch)*epochInterval-epochInterval)
 }
 
 // relinkPlan collects the deletions below one deleted directory.
@@ -121,7 +130,7 @@ func planRestore(history history, operation *protocol.Operation) *relinkPlan {
 		}
 		plan := &relinkPlan{history: history, lease: row.Lease}
 		plan.collectRemovals(entry.file.Inode, path)
-		plan.selectRemovals(removal{time: row.RemovedTime, epoch: row.DeletedEpoch})
+		plan.selectRemovals(newRemoval(nil, row))
 		if target.file == nil || version != 0 || len(plan.removals) > 0 || hasChildren(history.reader, entry.file) {
 			return plan
 		}
@@ -153,7 +162,7 @@ func (p *relinkPlan) collectRemovals(directory uint64, path string) {
 		name := decodeLocation(key).Name
 		if row.Lease != 0 && row.Lease == p.lease && row.Path == path+"/"+name &&
 			name != previousName && !entries.Has(p.reader, newEntryKey(directory, name)) {
-			p.removals = append(p.removals, removal{key: key, time: row.RemovedTime, epoch: row.DeletedEpoch})
+			p.removals = append(p.removals, newRemoval(key, row))
 			if row.File.Type == directoryType {
 				p.collectRemovals(row.File.Inode, row.Path)
 			}

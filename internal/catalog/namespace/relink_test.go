@@ -52,3 +52,22 @@ func TestNewLeaderContinuesTheRemovalTimesOfItsPredecessor(t *testing.T) {
 	alice.requireCommit(newRestore("/shot", 0))
 	require.Equal(t, []string{"/shot/a", "/shot/b"}, alice.listTree("/shot"))
 }
+
+func TestClientTimesOverruleEveryClockOfTheServers(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	clock := alice.stopClock()
+	removeAt := func(path string, clientTime time.Duration) {
+		operation := newRemove(path, false)
+		operation.GetRemove().ClientTime = uint64(clientTime.Milliseconds())
+		alice.requireCommit(operation)
+		clear(alice.removalClock.latest) // Every node restarts.
+	}
+	alice.requireCommit(newCreate("/shot/early", 1), newCreate("/shot/a", 1))
+	removeAt("/shot/early", time.Second)
+	clock.wallTime = clock.wallTime.Add(-time.Minute)
+	removeAt("/shot/a", 11*time.Second)
+	clock.wallTime = clock.wallTime.Add(10 * time.Minute)
+	removeAt("/shot", 20*time.Second)
+	alice.requireCommit(newRestore("/shot", 0))
+	require.Equal(t, []string{"/shot/a"}, alice.listTree("/shot"))
+}

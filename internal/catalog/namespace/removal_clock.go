@@ -29,8 +29,11 @@ type removalTime struct {
 }
 
 // limitRemovalTime lowers the time of a commit that removes an entry, if it would imply a pause that did not occur.
+// From feature level 3 on, a client's own times make that unnecessary.
 func (s *Service) limitRemovalTime(command *catalogpb.Commit) {
-	isRemoval := func(operation *protocol.Operation) bool { return operation.GetRemove() != nil }
+	isRemoval := func(operation *protocol.Operation) bool {
+		return operation.GetRemove() != nil && operation.GetRemove().ClientTime == 0
+	}
 	if !slices.ContainsFunc(command.Request.Operations, isRemoval) {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -121,13 +122,17 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		b.rowCount += releasedCount
 		return releasedCount == len(heldPins)
 	case catalogpb.Task_DELETE_LEASE:
+		refundEndedLease(b.tx, subject, task)
 		endedLeases.Delete(b.tx, state.NewKey(subject))
 		_, end := block.LeaseID(subject).Transactions()
 		return deleteRange(b, results, task, state.NewKey(uint64(end)), func(state.Key, *catalogpb.Result) {})
 	case catalogpb.Task_DELETE_VERSION_ROOT:
 		versionRoots.Delete(b.tx, task.Key)
 	case catalogpb.Task_DELETE_CHANGE_INDEX:
-		b.rowCount += deleteIndexRange(b.tx, task.Key)
+		b.rowCount += deleteIndexRange(b.tx, task.Key) + len(task.Charges)
+		for _, charge := range task.Charges {
+			refundMetadataBytes(b.tx, charge.User, charge.Bytes)
+		}
 	}
 	return true
 }
@@ -197,6 +202,9 @@ func (b *taskBatch) purgeInode(file *protocol.FileInfo, deleted deletion) {
 	refundMetadata(b.tx, file)
 	switch {
 	case version != nil:
+		if state.GetLevel(b.tx) >= feature.Level3 {
+			version.Identity = file.Identity
+		}
 		if deleted.revision != 0 {
 			version.EndRevision, version.Path = deleted.revision, deleted.path
 			describeLastEntry(version, deleted.directory, file)

@@ -46,6 +46,9 @@ func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove, succ
 		row.KeptBytes = e.computeKeptBytes(target.file, remove)
 		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
 	}
+	if e.level >= feature.Level3 {
+		row.ClientTime = remove.GetClientTime()
+	}
 	e.trashEntry(target.getLocation(), row, successor)
 }
 

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -95,14 +96,14 @@ func (e *editor) settleUsage() error {
 			return err
 		}
 	}
-	return e.quotas.checkUsage(e.tx)
+	return cmp.Or(e.checkHistoryLimit(), e.quotas.checkUsage(e.tx))
 }
 
 func checkUserMetadata(reader state.Reader, user string, metadataBytes uint64) error {
 	if limit := GetSettings(reader).UserMetadataLimit; metadataBytes > limit {
 		return errcode.QuotaExceeded.Errorf("user %q would own %d bytes of metadata, and the setting user_metadata_limit "+
-			"is %d: each entry counts %d bytes plus its extended attributes, until its retention ends",
-			user, metadataBytes, limit, entryOverhead)
+			"is %d: until its retention ends, each entry counts %d bytes plus its extended attributes, and each change %d",
+			user, metadataBytes, limit, entryOverhead, changeOverhead)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,11 @@ func (f *fixture) requireExactUserUsage() {
 		for _, record := range changeRecords.Scan(reader, nil, nil) {
 			if record.MetadataBytes > 0 {
 				expected[record.User] += record.MetadataBytes
+			}
+		}
+		for _, task := range purgeQueue.tasks.Scan(reader, nil, nil) {
+			for _, charge := range task.Charges {
+				expected[charge.User] += charge.Bytes
 			}
 		}
 		for key, row := range userUsage.Scan(reader, nil, nil) {
@@ -70,6 +76,41 @@ func TestMetadataOfOneUserIsLimitedUntilItIsPurged(t *testing.T) {
 	f.advanceEpochs(purgeEpochs, alice, bob)
 	alice.requireCommit(newCreate("/e/f/g/h", 1))
 	f.requireExactUserUsage()
+}
+
+func TestRetainedChangesCountTowardTheMetadataLimit(t *testing.T) {
+	f := newFixture(t, "user_metadata_limit=4KiB")
+	alice, bob := f.newClient("alice"), f.newClient("bob")
+	alice.requireCommit(newCreate("/removed", 1), newCreate("/other", 1))
+	file := alice.requireCommit(newCreate("/a", 1))
+	for range defaultRangeBounds.minChangeCount {
+		file = alice.requireCommit(newPatch("/a", file, 2))
+	}
+	require.NoError(t, f.indexChanges(t.Context(), defaultRangeBounds))
+	f.requireExactUserUsage()
+	for _, operation := range []*protocol.Operation{newPatch("/a", file, 2), newRename("/a", "/b")} {
+		result := alice.requireRefusal(errcode.QuotaExceeded, operation)
+		require.ErrorContains(t, result.Refusal.Decode(), "user_metadata_limit")
+	}
+	alice.requireCommit(newRemove("/removed", false))
+	bob.requireCommit(newRename("/other", "/renamed"))
+	f.advanceEpochs(purgeEpochs, alice, bob)
+	f.requireExactUserUsage()
+	alice.requireCommit(newPatch("/a", file, 2), newCreate("/b", 1))
+}
+
+func TestEndedLeasesBeyondTheMetadataLimitAreKeptBriefly(t *testing.T) {
+	const keptCount = 1024 / entryOverhead
+	f := newFixture(t, "user_metadata_limit=1KiB", "epoch_interval=1m", "lease_ttl=3m", "retention=0")
+	for range 3 * keptCount {
+		f.newClient("alice")
+	}
+	f.newClient("bob")
+	f.advanceEpochs(12)
+	require.Equal(t, keptCount+1, countRows(f, endedLeases))
+	f.advanceEpochs(int(endedLeaseRetention / time.Minute))
+	require.Zero(t, countRows(f, endedLeases))
+	require.Zero(t, countRows(f, userUsage))
 }
 
 func TestLeasesOfOneUserAreLimitedUntilTheyEnd(t *testing.T) {

@@ -496,7 +496,9 @@ type Remove struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Recursive bool                   `protobuf:"varint,1,opt,name=recursive,proto3" json:"recursive,omitempty"`
 	// The bytes that were uploaded for a file which this commit writes only to keep it as a deleted entry.
-	KeptBytes     uint64 `protobuf:"varint,2,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptBytes uint64 `protobuf:"varint,2,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// Milliseconds on the client's monotonic clock, or 0. It only tells which removals of one lease belong together.
+	ClientTime    uint64 `protobuf:"varint,3,opt,name=client_time,json=clientTime,proto3" json:"client_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +543,13 @@ func (x *Remove) GetRecursive() bool {
 func (x *Remove) GetKeptBytes() uint64 {
 	if x != nil {
 		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *Remove) GetClientTime() uint64 {
+	if x != nil {
+		return x.ClientTime
 	}
 	return 0
 }
@@ -1372,11 +1381,13 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\tCloneFile\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +
-	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\"E\n" +
+	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\"f\n" +
 	"\x06Remove\x12\x1c\n" +
 	"\trecursive\x18\x01 \x01(\bR\trecursive\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x02 \x01(\x04R\tkeptBytes\"P\n" +
+	"kept_bytes\x18\x02 \x01(\x04R\tkeptBytes\x12\x1f\n" +
+	"\vclient_time\x18\x03 \x01(\x04R\n" +
+	"clientTime\"P\n" +
 	"\x06Rename\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +

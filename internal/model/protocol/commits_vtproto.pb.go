@@ -508,6 +508,11 @@ func (m *Remove) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientTime))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.KeptBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KeptBytes))
 		i--
@@ -1480,6 +1485,9 @@ func (m *Remove) SizeVT() (n int) {
 	}
 	if m.KeptBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KeptBytes))
+	}
+	if m.ClientTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2856,6 +2864,25 @@ func (m *Remove) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KeptBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientTime", wireType)
+			}
+			m.ClientTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientTime |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -608,8 +608,10 @@ type IndexChanges struct {
 	IndexedPosition uint64            `protobuf:"varint,1,opt,name=indexed_position,json=indexedPosition,proto3" json:"indexed_position,omitempty"`
 	EndPosition     uint64            `protobuf:"varint,2,opt,name=end_position,json=endPosition,proto3" json:"end_position,omitempty"`
 	Rows            []*ChangeIndexRow `protobuf:"bytes,3,rep,name=rows,proto3" json:"rows,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Sorted by user. They last as long as the range.
+	Charges       []*UserCharge `protobuf:"bytes,4,rep,name=charges,proto3" json:"charges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexChanges) Reset() {
@@ -659,6 +661,13 @@ func (x *IndexChanges) GetEndPosition() uint64 {
 func (x *IndexChanges) GetRows() []*ChangeIndexRow {
 	if x != nil {
 		return x.Rows
+	}
+	return nil
+}
+
+func (x *IndexChanges) GetCharges() []*UserCharge {
+	if x != nil {
+		return x.Charges
 	}
 	return nil
 }
@@ -1377,7 +1386,7 @@ var File_internal_catalog_namespace_catalogpb_history_proto protoreflect.FileDes
 
 const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\n" +
-	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/changes.proto\"\xb4\x04\n" +
+	"2internal/catalog/namespace/catalogpb/history.proto\x12\x10cowstore.catalog\x1a/internal/catalog/namespace/catalogpb/rows.proto\x1a%internal/model/protocol/changes.proto\"\xb4\x04\n" +
 	"\fChangeRecord\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x10R\x04time\x12\x12\n" +
@@ -1431,11 +1440,12 @@ const file_internal_catalog_namespace_catalogpb_history_proto_rawDesc = "" +
 	"\x0eafter_position\x18\x02 \x01(\x04R\rafterPosition\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\aR\x04keys\x12!\n" +
 	"\fposting_ends\x18\x04 \x03(\rR\vpostingEnds\x12\x1a\n" +
-	"\bpostings\x18\x05 \x01(\fR\bpostings\"\x92\x01\n" +
+	"\bpostings\x18\x05 \x01(\fR\bpostings\"\xca\x01\n" +
 	"\fIndexChanges\x12)\n" +
 	"\x10indexed_position\x18\x01 \x01(\x04R\x0findexedPosition\x12!\n" +
 	"\fend_position\x18\x02 \x01(\x04R\vendPosition\x124\n" +
-	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\"\xc5\x02\n" +
+	"\x04rows\x18\x03 \x03(\v2 .cowstore.catalog.ChangeIndexRowR\x04rows\x126\n" +
+	"\acharges\x18\x04 \x03(\v2\x1c.cowstore.catalog.UserChargeR\acharges\"\xc5\x02\n" +
 	"\x0eRetireVersions\x12;\n" +
 	"\x05items\x18\x01 \x03(\v2%.cowstore.catalog.RetireVersions.ItemR\x05items\x12\x1f\n" +
 	"\vpurged_path\x18\x02 \x01(\tR\n" +
@@ -1533,6 +1543,7 @@ var file_internal_catalog_namespace_catalogpb_history_proto_goTypes = []any{
 	(*HeldVersion)(nil),         // 14: cowstore.catalog.HeldVersion
 	(*RetireVersions_Item)(nil), // 15: cowstore.catalog.RetireVersions.Item
 	(*protocol.Change)(nil),     // 16: cowstore.Change
+	(*UserCharge)(nil),          // 17: cowstore.catalog.UserCharge
 }
 var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
 	3,  // 0: cowstore.catalog.ChangeRecord.turnover:type_name -> cowstore.catalog.QuotaTurnover
@@ -1540,14 +1551,15 @@ var file_internal_catalog_namespace_catalogpb_history_proto_depIdxs = []int32{
 	1,  // 2: cowstore.catalog.ChangeRecord.audit_notes:type_name -> cowstore.catalog.AuditNote
 	3,  // 3: cowstore.catalog.ChangeRecordTasks.turnover:type_name -> cowstore.catalog.QuotaTurnover
 	5,  // 4: cowstore.catalog.IndexChanges.rows:type_name -> cowstore.catalog.ChangeIndexRow
-	15, // 5: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
-	11, // 6: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
-	11, // 7: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 5: cowstore.catalog.IndexChanges.charges:type_name -> cowstore.catalog.UserCharge
+	15, // 6: cowstore.catalog.RetireVersions.items:type_name -> cowstore.catalog.RetireVersions.Item
+	11, // 7: cowstore.catalog.SnapshotDirectory.by_writers:type_name -> cowstore.catalog.SnapshotList
+	11, // 8: cowstore.catalog.SnapshotDirectory.by_readers:type_name -> cowstore.catalog.SnapshotList
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_history_proto_init() }
@@ -1555,6 +1567,7 @@ func file_internal_catalog_namespace_catalogpb_history_proto_init() {
 	if File_internal_catalog_namespace_catalogpb_history_proto != nil {
 		return
 	}
+	file_internal_catalog_namespace_catalogpb_rows_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

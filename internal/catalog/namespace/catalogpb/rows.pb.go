@@ -154,7 +154,7 @@ func (x HeldRow_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeldRow_Kind.Descriptor instead.
 func (HeldRow_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // EntryHeader has the fields of an entry's FileInfo that following a path needs.
@@ -322,8 +322,10 @@ type TrashEntry struct {
 	RemovedTime int64  `protobuf:"fixed64,6,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`
 	// Set from feature level 3 on. The location of a deleted file or symlink has ended then, although its row has no end.
 	DeletedRevision uint64 `protobuf:"varint,7,opt,name=deleted_revision,json=deletedRevision,proto3" json:"deleted_revision,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Remove.client_time, from feature level 3 on.
+	ClientTime    uint64 `protobuf:"varint,12,opt,name=client_time,json=clientTime,proto3" json:"client_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -405,6 +407,13 @@ func (x *TrashEntry) GetDeletedRevision() uint64 {
 	return 0
 }
 
+func (x *TrashEntry) GetClientTime() uint64 {
+	if x != nil {
+		return x.ClientTime
+	}
+	return 0
+}
+
 // Version is a file version that is not purged.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -435,8 +444,10 @@ type Version struct {
 	StartRevision uint64 `protobuf:"varint,13,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
 	// These two are set when the version ends, if a snapshot exists, so that its purge needs no other row. directory is 0
 	// unless one entry had the version for all of its time.
-	Size          uint64 `protobuf:"varint,14,opt,name=size,proto3" json:"size,omitempty"`
-	Directory     uint64 `protobuf:"varint,15,opt,name=directory,proto3" json:"directory,omitempty"`
+	Size      uint64 `protobuf:"varint,14,opt,name=size,proto3" json:"size,omitempty"`
+	Directory uint64 `protobuf:"varint,15,opt,name=directory,proto3" json:"directory,omitempty"`
+	// FileInfo.identity when the version ended, from feature level 3 on. It outlasts the entry while the version is pinned.
+	Identity      uint64 `protobuf:"varint,20,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +597,13 @@ func (x *Version) GetSize() uint64 {
 func (x *Version) GetDirectory() uint64 {
 	if x != nil {
 		return x.Directory
+	}
+	return 0
+}
+
+func (x *Version) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
 	}
 	return 0
 }
@@ -965,7 +983,11 @@ type Task struct {
 	DeletedRevision uint64 `protobuf:"varint,30,opt,name=deleted_revision,json=deletedRevision,proto3" json:"deleted_revision,omitempty"`
 	DeletedPath     string `protobuf:"bytes,31,opt,name=deleted_path,json=deletedPath,proto3" json:"deleted_path,omitempty"`
 	// For SEARCH_HOLDER.
-	HeldRow       *HeldRow `protobuf:"bytes,32,opt,name=held_row,json=heldRow,proto3" json:"held_row,omitempty"`
+	HeldRow *HeldRow `protobuf:"bytes,32,opt,name=held_row,json=heldRow,proto3" json:"held_row,omitempty"`
+	// For DELETE_CHANGE_INDEX: what it refunds.
+	Charges []*UserCharge `protobuf:"bytes,20,rep,name=charges,proto3" json:"charges,omitempty"`
+	// For DELETE_LEASE: UserUsage.ended_lease_count includes the lease.
+	IsCharged     bool `protobuf:"varint,10,opt,name=is_charged,json=isCharged,proto3" json:"is_charged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1035,6 +1057,73 @@ func (x *Task) GetHeldRow() *HeldRow {
 	return nil
 }
 
+func (x *Task) GetCharges() []*UserCharge {
+	if x != nil {
+		return x.Charges
+	}
+	return nil
+}
+
+func (x *Task) GetIsCharged() bool {
+	if x != nil {
+		return x.IsCharged
+	}
+	return false
+}
+
+// UserCharge is a part of UserUsage.metadata_bytes.
+type UserCharge struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserCharge) Reset() {
+	*x = UserCharge{}
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserCharge) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserCharge) ProtoMessage() {}
+
+func (x *UserCharge) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserCharge.ProtoReflect.Descriptor instead.
+func (*UserCharge) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UserCharge) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *UserCharge) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
 // HeldRow is a past entry, a past location or a version whose retention has ended, and which a snapshot may contain.
 type HeldRow struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1057,7 +1146,7 @@ type HeldRow struct {
 
 func (x *HeldRow) Reset() {
 	*x = HeldRow{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1069,7 +1158,7 @@ func (x *HeldRow) String() string {
 func (*HeldRow) ProtoMessage() {}
 
 func (x *HeldRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1082,7 +1171,7 @@ func (x *HeldRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeldRow.ProtoReflect.Descriptor instead.
 func (*HeldRow) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HeldRow) GetKind() HeldRow_Kind {
@@ -1151,7 +1240,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1252,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1265,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cursor) GetKey() []byte {
@@ -1203,7 +1292,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1304,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1317,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Usage) GetLogicalBytes() uint64 {
@@ -1275,6 +1364,8 @@ type UserUsage struct {
 	MetadataBytes uint64 `protobuf:"varint,2,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	// The live leases that were opened at feature level 2.
 	LeaseCount uint64 `protobuf:"varint,3,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	// The ended leases that are kept for the full time, from feature level 3 on.
+	EndedLeaseCount uint64 `protobuf:"varint,10,opt,name=ended_lease_count,json=endedLeaseCount,proto3" json:"ended_lease_count,omitempty"`
 	// What only readers' snapshots hold, and is assigned to those of this user.
 	SnapshotBytes uint64 `protobuf:"varint,30,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1283,7 +1374,7 @@ type UserUsage struct {
 
 func (x *UserUsage) Reset() {
 	*x = UserUsage{}
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1295,7 +1386,7 @@ func (x *UserUsage) String() string {
 func (*UserUsage) ProtoMessage() {}
 
 func (x *UserUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1308,7 +1399,7 @@ func (x *UserUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UserUsage.ProtoReflect.Descriptor instead.
 func (*UserUsage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UserUsage) GetKeptBytes() uint64 {
@@ -1328,6 +1419,13 @@ func (x *UserUsage) GetMetadataBytes() uint64 {
 func (x *UserUsage) GetLeaseCount() uint64 {
 	if x != nil {
 		return x.LeaseCount
+	}
+	return 0
+}
+
+func (x *UserUsage) GetEndedLeaseCount() uint64 {
+	if x != nil {
+		return x.EndedLeaseCount
 	}
 	return 0
 }
@@ -1354,7 +1452,7 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0estart_revision\x18\x04 \x01(\x04R\rstartRevision\x12!\n" +
 	"\fend_revision\x18\x05 \x01(\x04R\vendRevision\x12)\n" +
 	"\x10renamed_revision\x18\x06 \x01(\x04R\x0frenamedRevision\x128\n" +
-	"\x18subtree_changed_revision\x18\x1e \x01(\x04R\x16subtreeChangedRevision\"\xf0\x01\n" +
+	"\x18subtree_changed_revision\x18\x1e \x01(\x04R\x16subtreeChangedRevision\"\x91\x02\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
@@ -1364,7 +1462,9 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
 	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\x12)\n" +
-	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\"\x96\x04\n" +
+	"\x10deleted_revision\x18\a \x01(\x04R\x0fdeletedRevision\x12\x1f\n" +
+	"\vclient_time\x18\f \x01(\x04R\n" +
+	"clientTime\"\xb2\x04\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -1384,7 +1484,8 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\fshared_bytes\x18\x1f \x01(\x04R\vsharedBytes\x12%\n" +
 	"\x0estart_revision\x18\r \x01(\x04R\rstartRevision\x12\x12\n" +
 	"\x04size\x18\x0e \x01(\x04R\x04size\x12\x1c\n" +
-	"\tdirectory\x18\x0f \x01(\x04R\tdirectory\"\x85\x01\n" +
+	"\tdirectory\x18\x0f \x01(\x04R\tdirectory\x12\x1a\n" +
+	"\bidentity\x18\x14 \x01(\x04R\bidentity\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
@@ -1409,13 +1510,17 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x0eDirectoryClone\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12+\n" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12%\n" +
-	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\x94\x04\n" +
+	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\"\xeb\x04\n" +
 	"\x04Task\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.cowstore.catalog.Task.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12)\n" +
 	"\x10deleted_revision\x18\x1e \x01(\x04R\x0fdeletedRevision\x12!\n" +
 	"\fdeleted_path\x18\x1f \x01(\tR\vdeletedPath\x124\n" +
-	"\bheld_row\x18  \x01(\v2\x19.cowstore.catalog.HeldRowR\aheldRow\"\xc4\x02\n" +
+	"\bheld_row\x18  \x01(\v2\x19.cowstore.catalog.HeldRowR\aheldRow\x126\n" +
+	"\acharges\x18\x14 \x03(\v2\x1c.cowstore.catalog.UserChargeR\acharges\x12\x1d\n" +
+	"\n" +
+	"is_charged\x18\n" +
+	" \x01(\bR\tisCharged\"\xc4\x02\n" +
 	"\x04Kind\x12\b\n" +
 	"\x04NONE\x10\x00\x12\x11\n" +
 	"\rPURGE_VERSION\x10\x01\x12\x15\n" +
@@ -1431,7 +1536,11 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x10RELEASE_SNAPSHOT\x10\x1f\x12\x11\n" +
 	"\rSEARCH_HOLDER\x10 \x12\x17\n" +
 	"\x13DELETE_PURGE_TOTALS\x10!\x12\x16\n" +
-	"\x12END_TURNOVER_RESET\x10\"\"\xd1\x02\n" +
+	"\x12END_TURNOVER_RESET\x10\"\"6\n" +
+	"\n" +
+	"UserCharge\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\xd1\x02\n" +
 	"\aHeldRow\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.cowstore.catalog.HeldRow.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1c\n" +
@@ -1452,13 +1561,15 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x12logical_bytes_high\x18\x02 \x01(\x04R\x10logicalBytesHigh\x12#\n" +
 	"\rmaximum_depth\x18\x03 \x01(\x04R\fmaximumDepth\x12%\n" +
 	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLength\x12%\n" +
-	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytes\"\x99\x01\n" +
+	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytes\"\xc5\x01\n" +
 	"\tUserUsage\x12\x1d\n" +
 	"\n" +
 	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12%\n" +
 	"\x0emetadata_bytes\x18\x02 \x01(\x04R\rmetadataBytes\x12\x1f\n" +
 	"\vlease_count\x18\x03 \x01(\x04R\n" +
-	"leaseCount\x12%\n" +
+	"leaseCount\x12*\n" +
+	"\x11ended_lease_count\x18\n" +
+	" \x01(\x04R\x0fendedLeaseCount\x12%\n" +
 	"\x0esnapshot_bytes\x18\x1e \x01(\x04R\rsnapshotBytesBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
@@ -1474,7 +1585,7 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_catalog_namespace_catalogpb_rows_proto_goTypes = []any{
 	(Task_Kind)(0),                // 0: cowstore.catalog.Task.Kind
 	(HeldRow_Kind)(0),             // 1: cowstore.catalog.HeldRow.Kind
@@ -1489,30 +1600,32 @@ var file_internal_catalog_namespace_catalogpb_rows_proto_goTypes = []any{
 	(*Retirement)(nil),            // 10: cowstore.catalog.Retirement
 	(*DirectoryClone)(nil),        // 11: cowstore.catalog.DirectoryClone
 	(*Task)(nil),                  // 12: cowstore.catalog.Task
-	(*HeldRow)(nil),               // 13: cowstore.catalog.HeldRow
-	(*Cursor)(nil),                // 14: cowstore.catalog.Cursor
-	(*Usage)(nil),                 // 15: cowstore.catalog.Usage
-	(*UserUsage)(nil),             // 16: cowstore.catalog.UserUsage
-	(protocol.FileType)(0),        // 17: cowstore.FileType
-	(*protocol.FileInfo)(nil),     // 18: cowstore.FileInfo
-	(*protocol.Root)(nil),         // 19: cowstore.Root
-	(*protocol.CommitResult)(nil), // 20: cowstore.CommitResult
-	(*protocol.Attempt)(nil),      // 21: cowstore.Attempt
+	(*UserCharge)(nil),            // 13: cowstore.catalog.UserCharge
+	(*HeldRow)(nil),               // 14: cowstore.catalog.HeldRow
+	(*Cursor)(nil),                // 15: cowstore.catalog.Cursor
+	(*Usage)(nil),                 // 16: cowstore.catalog.Usage
+	(*UserUsage)(nil),             // 17: cowstore.catalog.UserUsage
+	(protocol.FileType)(0),        // 18: cowstore.FileType
+	(*protocol.FileInfo)(nil),     // 19: cowstore.FileInfo
+	(*protocol.Root)(nil),         // 20: cowstore.Root
+	(*protocol.CommitResult)(nil), // 21: cowstore.CommitResult
+	(*protocol.Attempt)(nil),      // 22: cowstore.Attempt
 }
 var file_internal_catalog_namespace_catalogpb_rows_proto_depIdxs = []int32{
-	17, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
-	18, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
-	19, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
-	20, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
-	21, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
+	18, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
+	19, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
+	20, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
+	21, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
+	22, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
 	0,  // 5: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
-	13, // 6: cowstore.catalog.Task.held_row:type_name -> cowstore.catalog.HeldRow
-	1,  // 7: cowstore.catalog.HeldRow.kind:type_name -> cowstore.catalog.HeldRow.Kind
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	14, // 6: cowstore.catalog.Task.held_row:type_name -> cowstore.catalog.HeldRow
+	13, // 7: cowstore.catalog.Task.charges:type_name -> cowstore.catalog.UserCharge
+	1,  // 8: cowstore.catalog.HeldRow.kind:type_name -> cowstore.catalog.HeldRow.Kind
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_rows_proto_init() }
@@ -1526,7 +1639,7 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
