@@ -35,6 +35,9 @@ This entry has what that run's samples and logs show, and what changed. The figu
 | A client believes "full" for 0.5 to 1 ms for each lease | one request for each put | at most 13 a minute among 10,000 clients |
 | The cluster is full once 75% of its stores are, and the others have under 2% free | the remainders are offered | refused |
 
+**Cycles also repeated each other.** One that begins before the previous one is swept follows an older `S`. The run's deferring cycles fetched 0.8 million nodes, which is two intervals' versions, and the cycle after a complete one
+marked the large families whole again. That made it late too. A cycle now waits up to three polls for those sweeps; in the test, four cycles in a row then follow their predecessor.
+
 Batches have 2,048 nodes instead of 512, which took the healthy test from 88 calls to 69. A worker whose own store is nearly full marks at four times the rate; its gain was not measured.
 
 ## Options that were not built
@@ -52,4 +55,3 @@ Batches have 2,048 nodes instead of 512, which took the healthy test from 88 cal
 
 - The delivery of a result still waits up to four polls for a silent server that the leader reports as up.
 - Three empty servers that join a full cluster receive every client's puts.
-- A cycle that begins before the previous one is swept follows an older `S`, so back-to-back cycles mark each new version twice.

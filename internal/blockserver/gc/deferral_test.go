@@ -1,11 +1,16 @@
 package gc_test
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/gctest"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // runLargeFamily calls test with the original of a large family and a patched version, just after a complete cycle.
@@ -69,5 +74,24 @@ func TestServerThatMissedTheCompleteCycleSweepsItsPurges(t *testing.T) {
 		cluster.Servers[0].Start()
 		waitForPeriodicCycles(cluster, 1)
 		cluster.RequireBlocks(original)
+	})
+}
+
+// Each mark outlasts cycle_interval, so the next cycle is due at its release.
+func TestCycleThatIsDueAtAReleaseDoesNotRepeatItsMark(t *testing.T) {
+	options := gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=8s", "grace_period=1s"}}
+	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
+		delays := map[*rpc.Descriptor]time.Duration{
+			protocol.DeliverChunk.Descriptor: 3 * time.Second, protocol.ScanShard.Descriptor: 3 * time.Second,
+			protocol.GetSweepPlan.Descriptor: time.Second,
+		}
+		cluster.SetInterceptor(func(ctx context.Context, request gctest.Request) error {
+			return sched.Sleep(ctx, sched.System, delays[request.Method])
+		})
+		waitForPeriodicCycles(cluster, 5)
+		for cycle := uint64(2); cycle <= 5; cycle++ {
+			plan := gctest.CallCatalog(cluster, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle})
+			require.Equal(t, cycle-1, plan.SinceCycle)
+		}
 	})
 }

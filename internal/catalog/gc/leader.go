@@ -27,6 +27,9 @@ const (
 	maxRecentFullPasses, recentCycleCount = 2, 4
 	// If minInterruptedPercent of the servers have lost a result, 42% of the partitions have no replica that can sweep.
 	minInterruptedPercent = 75
+	// A periodic cycle waits up to sweepPollCount polls for the sweeps of the previous one. It would otherwise follow an
+	// older S and repeat that cycle's mark, which makes it late for the next one in turn.
+	sweepPollCount = 3
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
 	// A family can be marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
@@ -41,8 +44,9 @@ const (
 func (s *Service) RunLeader(ctx context.Context) {
 	scheduler := s.options.Scheduler
 	workers := newRegistry()
-	s.registry.Store(workers)
 	startTime := scheduler.Now()
+	workers.sweepDeadline = startTime
+	s.registry.Store(workers)
 	s.earliestBeginTime.Store(int64(startTime))
 	for ctx.Err() == nil {
 		pollInterval := time.Second // unless the settings are readable
@@ -121,11 +125,16 @@ func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 		// Nothing could mark the cycle, and S would be chosen without knowing any replica.
 		return nil
 	}
+	oldestSweptCycle := findOldestSweptCycle(selectServedReports(reader, control, reports), control.ReleasedCycle)
+	if control.Request == nil && oldestSweptCycle < control.ReleasedCycle && control.LastCycle == control.ReleasedCycle &&
+		s.options.Scheduler.Now() < s.registry.Load().sweepDeadline {
+		return nil
+	}
 	isSpaceLow := state.GetLevel(reader) >= feature.Level3 &&
 		s.registry.Load().growth.isSpaceLow(s.options.MeasureSpace(reader), control.CompleteCycle)
 	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
 		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
-		OldestSweptCycle: findOldestSweptCycle(selectServedReports(reader, control, reports), control.ReleasedCycle),
+		OldestSweptCycle: oldestSweptCycle,
 		IsSpaceLow:       isSpaceLow,
 	})
 	return err
@@ -177,6 +186,7 @@ func (s *Service) proposeRelease(ctx context.Context, reader state.Reader) error
 		return nil
 	}
 	_, err := releaseCyclesCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
+	s.registry.Load().sweepDeadline = s.options.Scheduler.Now() + sweepPollCount*s.getPollInterval(reader)
 	return err
 }
 

@@ -25,8 +25,9 @@ type registry struct {
 	// isComplete is true once the term has lasted warmUpPollCount poll intervals.
 	isComplete atomic.Bool
 
-	// growth belongs to the leader's loop.
-	growth spaceGrowth
+	// These belong to the leader's loop. sweepDeadline ends the wait for the sweeps of the last release.
+	growth        spaceGrowth
+	sweepDeadline time.Duration
 
 	mutex   sync.Mutex
 	workers map[string]*workerState
