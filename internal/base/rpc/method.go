@@ -37,6 +37,8 @@ type Descriptor struct {
 	OneWay bool
 	// IsForwardable lets a proxy call the method on behalf of a peer. Package protocol has the list.
 	IsForwardable bool
+	// RepeatsAfterReset marks a method without effects, whose call is repeated once after ErrStaleConnection.
+	RepeatsAfterReset bool
 
 	newRequest func() any
 }
@@ -64,6 +66,10 @@ type Message struct {
 // ErrHandshakeRefused is wrapped by the error of a call that was not sent because the caller and the node do not accept
 // each other's credentials, cluster or release. Either may be at fault, so another node may accept the call.
 var ErrHandshakeRefused = errors.New("handshake refused")
+
+// ErrStaleConnection is wrapped by the errcode.NoResponse of a call whose connection had worked, and was reset. After a
+// host has rebooted, that is the result of the first call on each earlier connection, and says nothing about the node.
+var ErrStaleConnection = errors.New("the peer has reset the connection")
 
 // Caller sends requests. It is safe for concurrent use.
 type Caller interface {
@@ -123,6 +129,9 @@ func (m Method[Request, Response]) CallWithPayload(
 	}
 	ctx, endCall := BeginObservedCall(ctx, m.Name)
 	reply, err := caller.Call(ctx, address, m.Descriptor, body, payload)
+	if err != nil && m.RepeatsAfterReset && errors.Is(err, ErrStaleConnection) {
+		reply, err = caller.Call(ctx, address, m.Descriptor, body, payload)
+	}
 	endCall(err)
 	if err != nil {
 		return nil, nil, err

@@ -22,6 +22,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
 
+// A busy client has a connection to every block server. After a power loss, its retry budget would let it replace only
+// one of them a second.
+func init() { GetBlock.RepeatsAfterReset = true }
+
 // Methods of a block server.
 var (
 	// PutBlocks returns once the blocks are durable in the store.

@@ -2,9 +2,12 @@ package transport
 
 import (
 	"bytes"
+	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -67,4 +70,45 @@ func (c *Client) isConnected(address string) bool {
 	defer c.mutex.Unlock()
 	pooled := c.connections[address]
 	return pooled != nil && pooled.lifetime.Err() == nil
+}
+
+// A listener in front of the server resets the connection at a request, as the host does after a reboot.
+func TestCallWithoutEffectsIsRepeatedAfterAReset(t *testing.T) {
+	server, listener := startServer(t, false), listen(t)
+	var shouldReset atomic.Bool
+	relay := func(accepted *net.TCPConn) {
+		defer accepted.Close()
+		dialed, err := net.Dial("tcp", server.address)
+		if !assert.NoError(t, err) {
+			return
+		}
+		defer dialed.Close()
+		go func() { _, _ = io.Copy(accepted, dialed) }()
+		for chunk := make([]byte, 1024); ; {
+			count, err := accepted.Read(chunk)
+			if err != nil || shouldReset.Swap(false) {
+				_ = accepted.SetLinger(0)
+				return
+			}
+			_, _ = dialed.Write(chunk[:count])
+		}
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			go relay(accepted.(*net.TCPConn))
+		}
+	}()
+	client, method := server.newClient(t, artist, "test"), echoMethod
+	method.Descriptor = new(*echoMethod.Descriptor)
+	for _, method.RepeatsAfterReset = range []bool{false, true} {
+		_, err := method.Call(t.Context(), client, listener.Addr().String(), nil)
+		require.NoError(t, err)
+		shouldReset.Store(true)
+		if _, err = method.Call(t.Context(), client, listener.Addr().String(), nil); method.RepeatsAfterReset {
+			require.NoError(t, err)
+		} else {
+			require.ErrorIs(t, err, errcode.NoResponse)
+		}
+		require.False(t, shouldReset.Load())
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -166,8 +167,11 @@ func (c *connection) takeWaiter(requestID uint32) chan response {
 }
 
 func (c *connection) deliverResponses() error {
-	for {
+	for hasWorked := false; ; hasWorked = true {
 		requestID, result, err := c.stream.readResponse()
+		if hasWorked && errors.Is(err, syscall.ECONNRESET) {
+			return rpc.ErrStaleConnection
+		}
 		if err != nil {
 			return err
 		}
@@ -182,7 +186,12 @@ func (c *connection) deliverResponses() error {
 func (c *connection) failWaiters() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	failure := errcode.NoResponse.Errorf("connection to %s ended: %s", c.address, context.Cause(c.lifetime).Error())
+	cause := context.Cause(c.lifetime)
+	if !errors.Is(cause, rpc.ErrStaleConnection) {
+		// The caller must not take the connection's context.Canceled for its own.
+		cause = errors.New(cause.Error())
+	}
+	failure := errcode.NoResponse.Errorf("connection to %s ended: %w", c.address, cause)
 	for _, waiter := range c.waiters {
 		waiter <- response{failure: failure}
 	}

@@ -194,7 +194,7 @@ func (c *caller) Call(
 	case used.waitForSignal(ctx, sent.answered):
 		return sent.response, sent.err
 	case ctx.Err() == nil:
-		return rpc.Message{}, errcode.NoResponse.Errorf("%s reset the connection", address)
+		return rpc.Message{}, errcode.NoResponse.Errorf("connection to %s ended: %w", address, rpc.ErrStaleConnection)
 	}
 	if used.callCount.Load() == 1 && used.requests.lossCount.Load() >= maxRetransmissionCount {
 		used.reset()
