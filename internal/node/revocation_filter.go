@@ -135,6 +135,8 @@ func (f *revocationFilter) checkProxy(proxy rpc.Peer) error {
 	switch {
 	case f.list.Load() == nil:
 		return errNotFetched
+	case !proxy.IsProxy() && classifyNode(f.identities.Load(), proxy) != rpc.KindCatalog:
+		return errcode.PermissionDenied.Errorf("%q is not a member of the catalog, and may forward no request", proxy.Name)
 	case containsName(f.identities.Load().GetRemovedProxies(), proxy):
 		return errcode.PermissionDenied.Errorf("proxy %q was removed: create another with `cowstore init proxy`", proxy.Name)
 	}

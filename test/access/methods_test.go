@@ -28,7 +28,7 @@ var methodsByCallers = map[string]string{
 		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
 		CreateSnapshot RemoveSnapshot ScheduleSnapshots ListSnapshots ListSnapshotSchedules OpenView DiffTrees
 		GetMirror ReadMirrorEntries ListMirrorChanges ClaimMirrorTasks
-		ReadDirectories LoadDirectories RenewMountCache GetRestrictionMark`,
+		ReadDirectories LoadDirectories RenewMountCache GetRestrictionMark CallLeader`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction
 		SurveyVersions DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog proxy":                               `GetRoutes`,

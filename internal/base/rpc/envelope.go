@@ -33,8 +33,8 @@ func GetPriority(ctx context.Context) flow.Priority {
 }
 
 // WithOrigin makes the calls that use the returned context on behalf of origin. The node that executes them accepts
-// that only from KindProxy, and only for a method with IsForwardable. The transport adds the feature.Caller of ctx, so
-// a handler forwards its request with WithOrigin(ctx, GetPeer(ctx)).
+// that only from KindProxy or KindCatalog, and only for a method with IsForwardable. The transport adds the
+// feature.Caller of ctx, so a handler forwards its request with WithOrigin(ctx, GetPeer(ctx)).
 func WithOrigin(ctx context.Context, origin Peer) context.Context {
 	return context.WithValue(ctx, originKey{}, &origin)
 }
@@ -130,7 +130,10 @@ func checkProxyRights(ctx context.Context, method *Descriptor) error {
 	peer := GetPeer(ctx)
 	sender, isForwarded := GetProxy(ctx)
 	switch {
-	case isForwarded && !sender.IsProxy():
+	case isForwarded && sender.Role == RoleServer && sender.Kind == "":
+		// This is no answer for the origin.
+		return errcode.Unavailable.Errorf("%q may forward no request: its certificate states no kind", sender.Name)
+	case isForwarded && !sender.IsProxy() && sender.Kind != KindCatalog:
 		return errcode.PermissionDenied.Errorf("%q is not a proxy, and may not call %s for %q",
 			sender.Name, method.Name, peer.Name)
 	case isForwarded && (!method.IsForwardable || peer.Role == RoleServer && !method.AllowsNode(KindBlockServer)):

@@ -58,7 +58,8 @@ func (c *ClientCounters) recordCheck(now time.Duration) {
 func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 	isEssential := protocol.IsEssential(method)
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-		if rpc.GetPeer(ctx).Role == rpc.RoleServer {
+		// A request that a follower has forwarded does not show that its client reaches this replica.
+		if sender, _ := rpc.GetProxy(ctx); rpc.GetPeer(ctx).Role == rpc.RoleServer || sender.Kind == rpc.KindCatalog {
 			return next(ctx, body, payload)
 		}
 		c.requestCount.Add(1)
@@ -70,7 +71,7 @@ func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) r
 		c.AddPendingRequests(ctx, 1)
 		defer c.AddPendingRequests(ctx, -1)
 		response, err := next(ctx, body, payload)
-		if errors.Is(err, errcode.NotLeader) {
+		if errors.Is(err, errcode.NotLeader) || method == protocol.CallLeader.Descriptor {
 			c.redirectCount.Add(1)
 			c.hosts.recordRedirect(host)
 		} else if errors.Is(err, errcode.Overloaded) {

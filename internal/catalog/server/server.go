@@ -298,6 +298,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Audit.RegisterHandlers(mux)
 	mux.Wrap(s.checkRevocations)
 	mux.Wrap(credits.NewClientLimiter(s.scheduler, credits.MaxDirectClientCount, s.Database.GetLocalLevel).WrapHandler)
+	// The leader admits and checks the request within it.
+	rpc.HandleWithPayload(mux, protocol.CallLeader, s.callLeader)
 	mux.Wrap(s.NodeCheck.Clients.WrapHandler)
 	// These long polls are served by followers too, and pass no queue.
 	s.Credits.RegisterHandlers(mux)

@@ -90,6 +90,16 @@ func init() {
 	}
 }
 
+// FindLeaderMethod returns nil unless CallLeader accepts methodID. GetSettings confirms the leader before a mutation.
+func FindLeaderMethod(methodID uint32) *rpc.Descriptor {
+	for _, method := range append(ListForwardedMethods(), GetSettings.Descriptor) {
+		if uint32(method.ID) == methodID {
+			return method
+		}
+	}
+	return nil
+}
+
 // GetForwardingClass returns 0 unless clients send method to the catalog through a proxy.
 func GetForwardingClass(method *rpc.Descriptor) ForwardingClass {
 	if class, isForwarded := forwardedCatalogMethods[method]; isForwarded {

@@ -414,11 +414,125 @@ func (x *ProxyHealth) GetPadding() []byte {
 	return nil
 }
 
+type CallLeaderRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The address of a voter, which the caller cannot reach.
+	Address       string `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	MethodId      uint32 `protobuf:"varint,2,opt,name=method_id,json=methodId,proto3" json:"method_id,omitempty"`
+	Body          []byte `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallLeaderRequest) Reset() {
+	*x = CallLeaderRequest{}
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallLeaderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallLeaderRequest) ProtoMessage() {}
+
+func (x *CallLeaderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallLeaderRequest.ProtoReflect.Descriptor instead.
+func (*CallLeaderRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_forwarding_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CallLeaderRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *CallLeaderRequest) GetMethodId() uint32 {
+	if x != nil {
+		return x.MethodId
+	}
+	return 0
+}
+
+func (x *CallLeaderRequest) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+// CallLeaderResponse is the result of the replica's call.
+type CallLeaderResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Body          []byte                 `protobuf:"bytes,1,opt,name=body,proto3" json:"body,omitempty"`
+	Error         *Error                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallLeaderResponse) Reset() {
+	*x = CallLeaderResponse{}
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallLeaderResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallLeaderResponse) ProtoMessage() {}
+
+func (x *CallLeaderResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_forwarding_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallLeaderResponse.ProtoReflect.Descriptor instead.
+func (*CallLeaderResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_forwarding_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CallLeaderResponse) GetBody() []byte {
+	if x != nil {
+		return x.Body
+	}
+	return nil
+}
+
+func (x *CallLeaderResponse) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 var File_internal_model_protocol_forwarding_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_forwarding_proto_rawDesc = "" +
 	"\n" +
-	"(internal/model/protocol/forwarding.proto\x12\bcowstore\x1a%internal/model/protocol/proxies.proto\"Y\n" +
+	"(internal/model/protocol/forwarding.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a%internal/model/protocol/proxies.proto\"Y\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05topic\x18\x01 \x01(\tR\x05topic\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x06R\aversion\x12\x19\n" +
@@ -444,7 +558,14 @@ const file_internal_model_protocol_forwarding_proto_rawDesc = "" +
 	"\apadding\x18\x01 \x01(\fR\apadding\"N\n" +
 	"\vProxyHealth\x12%\n" +
 	"\x0eleader_silence\x18\x01 \x01(\x03R\rleaderSilence\x12\x18\n" +
-	"\apadding\x18\x02 \x01(\fR\apaddingB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\apadding\x18\x02 \x01(\fR\apadding\"^\n" +
+	"\x11CallLeaderRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1b\n" +
+	"\tmethod_id\x18\x02 \x01(\rR\bmethodId\x12\x12\n" +
+	"\x04body\x18\x03 \x01(\fR\x04body\"O\n" +
+	"\x12CallLeaderResponse\x12\x12\n" +
+	"\x04body\x18\x01 \x01(\fR\x04body\x12%\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05errorB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_forwarding_proto_rawDescOnce sync.Once
@@ -458,24 +579,28 @@ func file_internal_model_protocol_forwarding_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_forwarding_proto_rawDescData
 }
 
-var file_internal_model_protocol_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_model_protocol_forwarding_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_model_protocol_forwarding_proto_goTypes = []any{
-	(*WatchRequest)(nil),      // 0: cowstore.WatchRequest
-	(*WatchResponse)(nil),     // 1: cowstore.WatchResponse
-	(*Membership)(nil),        // 2: cowstore.Membership
-	(*RevocationVersion)(nil), // 3: cowstore.RevocationVersion
-	(*CreditWindows)(nil),     // 4: cowstore.CreditWindows
-	(*ProxyProbe)(nil),        // 5: cowstore.ProxyProbe
-	(*ProxyHealth)(nil),       // 6: cowstore.ProxyHealth
-	(*Proxy)(nil),             // 7: cowstore.Proxy
+	(*WatchRequest)(nil),       // 0: cowstore.WatchRequest
+	(*WatchResponse)(nil),      // 1: cowstore.WatchResponse
+	(*Membership)(nil),         // 2: cowstore.Membership
+	(*RevocationVersion)(nil),  // 3: cowstore.RevocationVersion
+	(*CreditWindows)(nil),      // 4: cowstore.CreditWindows
+	(*ProxyProbe)(nil),         // 5: cowstore.ProxyProbe
+	(*ProxyHealth)(nil),        // 6: cowstore.ProxyHealth
+	(*CallLeaderRequest)(nil),  // 7: cowstore.CallLeaderRequest
+	(*CallLeaderResponse)(nil), // 8: cowstore.CallLeaderResponse
+	(*Proxy)(nil),              // 9: cowstore.Proxy
+	(*Error)(nil),              // 10: cowstore.Error
 }
 var file_internal_model_protocol_forwarding_proto_depIdxs = []int32{
-	7, // 0: cowstore.Membership.proxies:type_name -> cowstore.Proxy
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	9,  // 0: cowstore.Membership.proxies:type_name -> cowstore.Proxy
+	10, // 1: cowstore.CallLeaderResponse.error:type_name -> cowstore.Error
+	2,  // [2:2] is the sub-list for method output_type
+	2,  // [2:2] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_forwarding_proto_init() }
@@ -483,6 +608,7 @@ func file_internal_model_protocol_forwarding_proto_init() {
 	if File_internal_model_protocol_forwarding_proto != nil {
 		return
 	}
+	file_internal_model_protocol_common_proto_init()
 	file_internal_model_protocol_proxies_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -490,7 +616,7 @@ func file_internal_model_protocol_forwarding_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_forwarding_proto_rawDesc), len(file_internal_model_protocol_forwarding_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

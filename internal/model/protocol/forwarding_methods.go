@@ -18,6 +18,8 @@ var (
 	// GetProxyRevocations returns the credential IDs that a proxy refuses.
 	GetProxyRevocations = rpc.NewMethod[Empty, RevocationList](303,
 		"GetProxyRevocations", rpc.RoleServer, rpc.KindBlockServer)
+	// CallLeader makes a catalog replica forward one try of a request, with its payload, as a proxy would.
+	CallLeader = rpc.NewMethod[CallLeaderRequest, CallLeaderResponse](304, "CallLeader", rpc.RoleUser)
 )
 
 // TopicOption modifies a Topic.

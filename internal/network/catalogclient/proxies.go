@@ -11,8 +11,11 @@ import (
 
 // UseProxies sends the methods that have a protocol.ForwardingClass through a proxy whenever one works. It precedes the
 // first call. The proxies, which may be none, are a saved result of ListProxies, and FollowMembership replaces them.
+// Without a proxy, a follower then forwards those methods to a leader that this client cannot reach.
 func (c *Client) UseProxies(proxies []*protocol.Proxy) {
 	c.usesProxies = true
+	c.caller = &indirectRouter{scheduler: c.scheduler, caller: c.caller, routes: map[string]*indirectRoute{}}
+	c.leader.caller = c.caller
 	s := c.proxies
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
