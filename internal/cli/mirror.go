@@ -85,6 +85,7 @@ func (a *application) withMirror(
 func newMirrorRunCommand(app *application) *cobra.Command {
 	options := mirror.Options{Hold: mirror.DefaultHold, MaxLag: mirror.DefaultMaxLag, BufferSize: mirror.DefaultBufferSize}
 	var destinationConfig, rateLimit, metricsAddress string
+	var level slog.Level
 	command := &cobra.Command{
 		Use:   "run PATH --to CONFIG [--follow] [--limit RATE]",
 		Short: "Bring the same path of another cluster up to date",
@@ -99,7 +100,7 @@ The destination always shows one revision of the source. Processes that run the 
 			if min(options.Hold, options.MaxLag) < time.Second || options.BufferSize < minMirrorBufferSize {
 				return newUsageError("--hold and --max-lag must be at least 1s, and --buffer-size at least 1MiB")
 			}
-			logger, stopLogging := app.startLogging(slog.LevelInfo)
+			logger, stopLogging := app.startLogging(level)
 			defer stopLogging()
 			options.Path, options.Logger = arguments[0], logger
 			return app.withMirror(destinationConfig, options, func(worker *mirror.Mirror) error {
@@ -119,8 +120,9 @@ The destination always shows one revision of the source. Processes that run the 
 	flags.StringVar(&rateLimit, "limit", "none", "`RATE` that this process sends at most, such as 500MB/s")
 	flags.BoolVar(&options.Overwrites, "overwrite", false, "replace what the destination has from other writers")
 	flags.Var((*durationFlag)(&options.Hold), "hold", "how long the source keeps the position of a stopped mirror")
-	flags.Var((*durationFlag)(&options.MaxLag), "max-lag", "lag from which the destination's `status` has an alert")
+	flags.Var((*durationFlag)(&options.MaxLag), "max-lag", "lag from which the destination's status has an alert")
 	flags.Var((*sizeFlag)(&options.BufferSize), "buffer-size", "data in transit; 0.5 s of the link's rate fills it")
+	flags.TextVar(&level, "log-level", slog.LevelInfo, "lowest `LEVEL` to log; debug shows the times of each step")
 	flags.StringVar(&metricsAddress, "metrics-address", "", "`[HOST]:PORT` at which to serve Prometheus metrics")
 	return command
 }

@@ -69,6 +69,8 @@ type Mirror struct {
 	isAttached bool
 	// createdTime is that of the source's directory, in Unix nanoseconds.
 	createdTime int64
+	// writtenState is the row that this worker has just committed, or nil. It saves the next phase a round trip.
+	writtenState *protocol.MirrorState
 	// planned is the last step, or nil.
 	planned *step
 	// The source had no change in the revisions (quietStart, quietEnd].
@@ -150,6 +152,7 @@ func (m *Mirror) Run(ctx context.Context) error {
 		case !m.isRetryable(err, failureCount):
 			return err
 		default:
+			m.writtenState = nil
 			m.options.Logger.Warn("the mirror will try again", "error", err)
 			m.failureCount.Add(1)
 			_ = sched.Sleep(ctx, m.scheduler, retryBackoff.DrawDelay(m.scheduler, failureCount))
@@ -210,10 +213,12 @@ func (m *Mirror) readState(ctx context.Context) (*protocol.MirrorState, error) {
 	return state, nil
 }
 
-func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDone bool, _ error) {
-	state, err := m.readState(ctx)
-	if err != nil {
-		return false, err
+func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDone bool, err error) {
+	state := m.writtenState
+	if m.writtenState = nil; state == nil {
+		if state, err = m.readState(ctx); err != nil {
+			return false, err
+		}
 	}
 	if m.planned != nil && m.planned.phase != state.Phase {
 		m.planned.releasePins()
@@ -235,12 +240,20 @@ func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDo
 }
 
 func (m *Mirror) runStep(ctx context.Context, state *protocol.MirrorState) (err error) {
+	startTime := m.scheduler.Now()
 	if m.planned == nil {
 		if m.planned, err = m.planStep(ctx, state); err != nil {
 			return err
 		}
 	}
-	return m.planned.runTasks(ctx, state)
+	plannedTime := m.scheduler.Now()
+	stagedTime, err := m.planned.runTasks(ctx, state)
+	if err == nil {
+		m.options.Logger.Debug("published a step", "entry_count", len(m.planned.pairs), "task_count", len(m.planned.tasks),
+			"plan_time", plannedTime-startTime, "transfer_time", stagedTime-plannedTime,
+			"commit_time", m.scheduler.Now()-stagedTime, "age", m.scheduler.WallTime().Sub(time.Unix(0, state.Target.Time)))
+	}
+	return err
 }
 
 func isViewError(err error) bool {
@@ -311,7 +324,11 @@ func (m *Mirror) commitOperations(
 		return err
 	}
 	defer transaction.Abandon()
-	return m.commitTransaction(ctx, transaction, operations, update)
+	m.writtenState = nil
+	if err = m.commitTransaction(ctx, transaction, operations, update); err == nil {
+		m.writtenState = update.State
+	}
+	return err
 }
 
 // commitTransaction returns errSuperseded if the row does not have the generation of update.

@@ -19,9 +19,10 @@ const claimInterval = 200 * time.Millisecond
 // stepWorker runs the tasks that the destination's catalog grants it, and publishes the step if it is the last.
 type stepWorker struct {
 	*step
-	state   *protocol.MirrorState
-	group   *sched.Group
-	changed sched.Signal
+	state      *protocol.MirrorState
+	group      *sched.Group
+	changed    sched.Signal
+	stagedTime time.Duration
 
 	mutex sync.Mutex
 	// running has the bytes that each task has yet to send.
@@ -31,8 +32,8 @@ type stepWorker struct {
 	failure     error
 }
 
-// runTasks returns nil once this worker has published the step.
-func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState) error {
+// runTasks succeeds once this worker has published the step. It returns when all tasks were finished.
+func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState) (stagedTime time.Duration, _ error) {
 	w := &stepWorker{
 		step: s, state: state, group: sched.NewGroup(s.scheduler, 0), changed: sched.NewSignal(),
 		running: map[uint32]*atomic.Int64{},
@@ -42,9 +43,9 @@ func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState) error 
 	cancel()
 	_ = w.group.Wait() // Each task has stored its error.
 	if s.pendingBytes.Store(0); w.isPublished {
-		return nil
+		return w.stagedTime, nil
 	}
-	return err
+	return 0, err
 }
 
 func (w *stepWorker) claimTasks(ctx context.Context) error {
@@ -63,7 +64,7 @@ func (w *stepWorker) claimTasks(ctx context.Context) error {
 		case claim.Generation != w.state.Generation:
 			return errSuperseded
 		case claim.IsCoordinator:
-			isPublishing = true
+			isPublishing, w.stagedTime = true, w.scheduler.Now()
 			w.startTask(func() error { return (&publisher{step: w.step, state: w.state}).publishStep(ctx) },
 				func() { w.isPublished = true })
 		}
