@@ -73,6 +73,9 @@ type Mirror struct {
 	writtenState *protocol.MirrorState
 	// planned is the last step, or nil.
 	planned *step
+	// snapshotCopies is the last list of the destination's snapshots.
+	snapshotCopies   []*protocol.Snapshot
+	copiesExpiryTime time.Duration
 	// The source had no change in the revisions (quietStart, quietEnd].
 	quietStart, quietEnd uint64
 
@@ -214,7 +217,7 @@ func (m *Mirror) readState(ctx context.Context) (*protocol.MirrorState, error) {
 }
 
 func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDone bool, err error) {
-	state := m.writtenState
+	state, isOwn := m.writtenState, m.writtenState != nil
 	if m.writtenState = nil; state == nil {
 		if state, err = m.readState(ctx); err != nil {
 			return false, err
@@ -230,7 +233,7 @@ func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDo
 	m.isAttached = true
 	m.currentTime.Store(max(m.currentTime.Load(), state.Position.Time))
 	if state.Target == nil {
-		return m.runIdlePhase(ctx, state, goal.Revision)
+		return m.runIdlePhase(ctx, state, isOwn, goal.Revision)
 	}
 	if err = m.runStep(outage.NewContext(ctx, m.destination.outage), state); err == nil {
 		m.stepCount.Add(1)

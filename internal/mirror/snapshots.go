@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -42,17 +41,34 @@ type snapshotOrigin struct {
 	createdTime int64
 }
 
-func (m *Mirror) surveySnapshots(ctx context.Context, state *protocol.MirrorState) (survey snapshotSurvey, err error) {
-	var originals, copies []*protocol.Snapshot
-	group := sched.NewGroup(m.scheduler, 0)
-	group.Go(func() (err error) {
-		copies, err = m.destination.listSnapshots(ctx, m.options.Path)
-		return err
-	})
-	originals, err = m.source.listSnapshots(ctx, m.options.Path)
-	if err := cmp.Or(err, group.Wait()); err != nil {
-		return survey, err
+// surveySnapshots trusts a recent list of the destination's snapshots if that shows no difference.
+func (m *Mirror) surveySnapshots(ctx context.Context, state *protocol.MirrorState) (snapshotSurvey, error) {
+	originals, err := m.source.listSnapshots(ctx, m.options.Path)
+	if err != nil {
+		return snapshotSurvey{}, err
 	}
+	if m.options.Follows && m.scheduler.Now() < m.copiesExpiryTime {
+		survey, err := m.compareSnapshots(state, originals, m.snapshotCopies)
+		if err == nil && len(survey.missing)+len(survey.obsolete)+len(survey.moved) == 0 {
+			return survey, nil
+		}
+	}
+	copies, err := m.destination.listSnapshots(ctx, m.options.Path)
+	if err != nil {
+		return snapshotSurvey{}, err
+	}
+	m.snapshotCopies, m.copiesExpiryTime = copies, m.scheduler.Now()+maxIdleInterval
+	survey, err := m.compareSnapshots(state, originals, copies)
+	if err == nil {
+		survey.moved, err = m.selectMovedSnapshots(ctx, state, survey.moved)
+	}
+	return survey, err
+}
+
+// compareSnapshots leaves the candidates of selectMovedSnapshots in moved.
+func (m *Mirror) compareSnapshots(
+	state *protocol.MirrorState, originals, copies []*protocol.Snapshot,
+) (survey snapshotSurvey, _ error) {
 	byOrigin := map[snapshotOrigin]*protocol.Snapshot{}
 	ownNames, newestIDs := map[snapshotName]bool{}, map[snapshotName]uint64{}
 	for _, copied := range copies {
@@ -99,8 +115,7 @@ func (m *Mirror) surveySnapshots(ctx context.Context, state *protocol.MirrorStat
 	slices.SortStableFunc(survey.missing, func(a, b *protocol.MirrorSnapshot) int {
 		return cmp.Compare(a.Revision, b.Revision)
 	})
-	survey.moved, err = m.selectMovedSnapshots(ctx, state, survey.moved)
-	return survey, err
+	return survey, nil
 }
 
 // selectMovedSnapshots takes snapshots whose StagedPath is their path in the destination. It drops those that are where

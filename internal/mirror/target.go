@@ -85,9 +85,9 @@ func (m *Mirror) readBacklog(ctx context.Context, state *protocol.MirrorState) (
 }
 
 // runIdlePhase begins a step if there is work. Without Follows, it reports whether the destination has all that the
-// source had at goalRevision.
+// source had at goalRevision. isOwn means that this worker has just written state, and so needs no claim to go on.
 func (m *Mirror) runIdlePhase(
-	ctx context.Context, state *protocol.MirrorState, goalRevision uint64,
+	ctx context.Context, state *protocol.MirrorState, isOwn bool, goalRevision uint64,
 ) (isDone bool, err error) {
 	var snapshots snapshotSurvey
 	group := sched.NewGroup(m.scheduler, 0)
@@ -100,7 +100,11 @@ func (m *Mirror) runIdlePhase(
 		return false, err
 	}
 	m.currentTime.Store(cmp.Or(changes.firstTime, changes.now))
-	m.removePositions(ctx, snapshots.unusedPositions)
+	group.Go(func() error {
+		m.removePositions(ctx, snapshots.unusedPositions)
+		return nil
+	})
+	defer group.Wait() //nolint:errcheck // It has no error.
 	age := time.Duration(changes.now - state.Position.Time)
 	hasSnapshotWork := len(snapshots.obsolete)+len(snapshots.moved) > 0 ||
 		len(snapshots.missing) > 0 && (m.options.Follows || snapshots.missing[0].Revision <= goalRevision)
@@ -116,6 +120,9 @@ func (m *Mirror) runIdlePhase(
 		if err := sched.Sleep(ctx, m.scheduler, minPositionInterval-age); err != nil {
 			return false, err
 		}
+	}
+	if isOwn {
+		return false, m.beginStep(ctx, state, changes, snapshots)
 	}
 	claim, err := catalogclient.Call(ctx, m.destination.catalog, protocol.ClaimMirrorTasks,
 		&protocol.ClaimMirrorTasksRequest{Path: m.options.Path, Phase: state.Phase, Worker: m.workerID})

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -14,8 +16,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-// maxBlocksPerPut bounds a put of small blocks, and the gets that it waits for.
-const maxBlocksPerPut = 256
+const (
+	// maxBlocksPerPut bounds a put of small blocks, and the gets that it waits for.
+	maxBlocksPerPut = 256
+	// maxMixedPutSize bounds a put with nodes of several levels.
+	maxMixedPutSize = 512 << 10
+)
 
 // planCopy is one run of Plan.Copy.
 type planCopy struct {
@@ -49,8 +55,8 @@ func (p *Plan) Copy(
 		p.ranges.addCopiedBlock(missing, pointers[index])
 	}
 	copies, err := c.putSingleSlotRoots(ctx)
-	for level := 1; level < len(p.newNodes) && err == nil; level++ {
-		err = c.putNodes(ctx, level)
+	if err == nil {
+		err = c.putNodes(ctx)
 	}
 	for _, root := range p.roots {
 		copied := root
@@ -220,39 +226,72 @@ func (c *planCopy) putSingleSlotRoots(ctx context.Context) (map[tree.Root]tree.R
 	return copies, nil
 }
 
-// putNodes stores the copies of the new nodes of level, whose children have theirs.
-func (c *planCopy) putNodes(ctx context.Context, level int) error {
-	originals := c.newNodes[level]
-	pointers := make([]block.Pointer, len(originals))
-	getSize := func(index int) int { return len(originals[index].node.Bytes()) }
-	err := c.runBatches(ctx, len(originals), getSize, func(start, end int) (err error) {
-		nodes := make([]tree.Node, end-start)
-		for index := range nodes {
-			if nodes[index], err = c.translateNode(originals[start+index]); err != nil {
-				return err
-			}
+// putNodes stores the new nodes from the leaves up. The highest levels share a put if they are small, which saves the
+// round trips of each.
+func (c *planCopy) putNodes(ctx context.Context) error {
+	remaining := slices.Concat(c.newNodes...)
+	for level := 0; len(remaining) > 0; level++ {
+		// The nodes of one unit go in one put.
+		units := [][]sourceNode{remaining}
+		if measureNodes(remaining) > maxMixedPutSize {
+			units = slices.Collect(slices.Chunk(c.newNodes[level], 1))
 		}
-		return c.upload.Put(ctx, c.destination.Family, func(batch *blockio.Batch) error {
-			for index, node := range nodes {
-				pointers[start+index] = batch.AddNode(node)
-			}
-			return nil
+		var mutex sync.Mutex
+		stored := map[block.ID]block.Pointer{}
+		getSize := func(index int) int { return measureNodes(units[index]) }
+		err := c.runBatches(ctx, len(units), getSize, func(start, end int) error {
+			pointers, err := c.putNodeBatch(ctx, slices.Concat(units[start:end]...))
+			mutex.Lock()
+			defer mutex.Unlock()
+			maps.Copy(stored, pointers)
+			return err
 		})
-	})
-	for index, original := range originals {
-		c.copiedNodes[original.id] = pointers[index]
+		if err != nil {
+			return err
+		}
+		maps.Copy(c.copiedNodes, stored)
+		remaining = remaining[len(stored):]
 	}
-	return err
+	return nil
 }
 
-func (c *planCopy) translateNode(original sourceNode) (_ tree.Node, err error) {
+func measureNodes(nodes []sourceNode) (size int) {
+	for _, original := range nodes {
+		size += len(original.node.Bytes())
+	}
+	return size
+}
+
+// putNodeBatch takes nodes whose children have a copy, or precede them.
+func (c *planCopy) putNodeBatch(ctx context.Context, originals []sourceNode) (map[block.ID]block.Pointer, error) {
+	pointers := map[block.ID]block.Pointer{}
+	return pointers, c.upload.Put(ctx, c.destination.Family, func(batch *blockio.Batch) error {
+		for _, original := range originals {
+			node, err := c.translateNode(original, pointers)
+			if err != nil {
+				return err
+			}
+			pointers[original.id] = batch.AddNode(node)
+		}
+		return nil
+	})
+}
+
+func (c *planCopy) translateNode(
+	original sourceNode, batchPointers map[block.ID]block.Pointer,
+) (_ tree.Node, err error) {
 	level, slots := original.node.Level(), make([]tree.Slot, original.node.Len())
 	for index := range slots {
-		slot := original.node.Slot(index)
-		if level > 1 {
-			slots[index].Pointer = c.copiedNodes[slot.Pointer.ID]
-		} else if slots[index], err = c.translateSlot(slot); err != nil {
-			return tree.Node{}, err
+		switch {
+		case level > 1:
+			child := original.node.Slot(index).Pointer.ID
+			slots[index].Pointer = cmp.Or(batchPointers[child], c.copiedNodes[child])
+		case original.hasBaseSlot(index):
+			slots[index] = original.baseCopy.Slot(index)
+		default:
+			if slots[index], err = c.translateSlot(original.node.Slot(index)); err != nil {
+				return tree.Node{}, err
+			}
 		}
 	}
 	node, hasSlots := tree.NewNode(level, slots)

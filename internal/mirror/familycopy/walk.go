@@ -65,6 +65,12 @@ type singleSlotRoot struct {
 type sourceNode struct {
 	id   block.ID
 	node tree.Node
+	// base and baseCopy are a reference's leaf at the same position, or zero. A patch leaves most of their slots.
+	base, baseCopy tree.Node
+}
+
+func (n *sourceNode) hasBaseSlot(slot int) bool {
+	return n.base.Len() > 0 && n.node.HasSameSlot(n.base, slot)
 }
 
 // subtree is a pointer to a node of the given level.
@@ -212,7 +218,7 @@ func (p *Plan) walkLevel(ctx context.Context, positions []position, level int) (
 		return nil, err
 	}
 	for index, pointer := range sources.pointers[:newCount] {
-		p.newNodes[level] = append(p.newNodes[level], sourceNode{pointer.ID, sources.nodes[index]})
+		p.newNodes[level] = append(p.newNodes[level], sourceNode{id: pointer.ID, node: sources.nodes[index]})
 	}
 	if level == 1 {
 		p.addEqualLeaves(positions, sources, destinations)
@@ -298,23 +304,30 @@ func (p *Plan) appendChildren(
 	return children
 }
 
+// addEqualLeaves gives each new leaf a base, and records the slots of the references that a sole new leaf has replaced.
 func (p *Plan) addEqualLeaves(positions []position, sources, destinations *nodeSet) {
-	seen := map[subtreePair]bool{}
 	for _, current := range positions {
-		for _, pair := range current.references {
-			if seen[pair] {
-				continue
-			}
-			seen[pair] = true
+		for index, pair := range current.references {
 			source, destination := sources.getNode(pair.source), destinations.getNode(pair.destination.pointer)
+			for _, own := range current.subtrees {
+				if leaf := &p.newNodes[1][sources.indexes[own.pointer.ID]]; index == 0 && leaf.base.Len() == 0 {
+					leaf.base, leaf.baseCopy = source, destination
+				}
+			}
+			var sole sourceNode
+			if len(current.subtrees) == 1 && index == 0 {
+				sole = sourceNode{node: sources.getNode(current.subtrees[0].pointer), base: source}
+			}
 			for slot := range destination.Len() {
-				p.ranges.addEqualSlots(source.Slot(slot), destination.Slot(slot))
+				if !sole.hasBaseSlot(slot) {
+					p.ranges.addEqualSlots(source.Slot(slot), destination.Slot(slot))
+				}
 			}
 		}
 	}
 }
 
-// scanSlots yields every slot that the copy writes.
+// scanSlots yields every slot that the copy translates.
 func (p *Plan) scanSlots(yield func(tree.Slot) bool) {
 	for _, single := range p.singleSlots {
 		if !yield(single.slot) {
@@ -326,7 +339,7 @@ func (p *Plan) scanSlots(yield func(tree.Slot) bool) {
 	}
 	for _, leaf := range p.newNodes[1] {
 		for slot := range leaf.node.Len() {
-			if !yield(leaf.node.Slot(slot)) {
+			if !leaf.hasBaseSlot(slot) && !yield(leaf.node.Slot(slot)) {
 				return
 			}
 		}
