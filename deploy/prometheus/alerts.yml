@@ -127,6 +127,12 @@ groups:
         annotations:
           summary: The catalog has no recent backup. Run `cowstore catalog backup-schedule`.
 
+      - alert: CowstoreMirrorBehind
+        expr: max by (alert) (cowstore_cluster_alerts{alert=~"mirror_lagging|mirror_stopped"})
+        labels: {severity: warning}
+        annotations:
+          summary: A mirror into this cluster is behind ({{ $labels.alert }}). Run `cowstore mirror status`.
+
       - alert: CowstoreCertificateExpiring
         expr: (cowstore_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
         labels: {severity: warning}

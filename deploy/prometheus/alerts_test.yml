@@ -262,3 +262,15 @@ tests:
           - exp_labels: {severity: warning}
             exp_annotations:
               summary: Repair has been paused for six hours. Run `cowstore repair resume`.
+
+  - interval: 1m
+    input_series:
+      - {series: 'cowstore_cluster_alerts{alert="mirror_lagging"}', values: '_ 1'}
+    alert_rule_test:
+      - {alertname: CowstoreMirrorBehind, eval_time: 0m}
+      - alertname: CowstoreMirrorBehind
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {severity: warning, alert: mirror_lagging}
+            exp_annotations:
+              summary: A mirror into this cluster is behind (mirror_lagging). Run `cowstore mirror status`.

@@ -21,7 +21,7 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestDestinationShowsOnlyRevisionsOfTheSource")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaultsLeaveARevisionOfTheSource")
 	seedCount = flag.Uint64("seed-count", 8, "number of its seeds")
 )
 
@@ -186,10 +186,10 @@ func (w *randomWriter) listOutside(directory string) (paths []string) {
 	return paths
 }
 
-// TestDestinationShowsOnlyRevisionsOfTheSource records the source after each of its commits, and the destination after
+// TestRandomFaultsLeaveARevisionOfTheSource records the source after each of its commits, and the destination after
 // each commit of up to three workers, which are killed and cut off. Both catalogs and their block servers restart, and
 // logs, views and snapshots expire. The destination's states must be a subsequence of the source's.
-func TestDestinationShowsOnlyRevisionsOfTheSource(t *testing.T) {
+func TestRandomFaultsLeaveARevisionOfTheSource(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()

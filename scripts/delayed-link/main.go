@@ -1,7 +1,7 @@
 //go:build linux
 
-// Command delayed-link connects two new TUN devices as a long link does, for kernels without netem. Each direction has a
-// delay, a rate, and a queue of one round trip that drops its tail. It runs until it is killed.
+// Command delayed-link connects two new TUN devices as a long link does, for kernels without netem. Each direction
+// has a delay, a rate, and a queue of one round trip that drops its tail. It runs until it is killed.
 //
 // Usage: delayed-link [-round-trip D] [-megabits-per-second N] DEVICE DEVICE
 package main

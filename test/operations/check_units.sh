@@ -59,7 +59,20 @@ for unit in "${node_units[@]}" cowstore-mount; do
 	[ "$(cowstore get /last-unit -)" = "$unit" ]
 	echo "$unit was restarted"
 done
-for unit in cowstore-mount "${node_units[@]}"; do
+
+cowstore dev up --dir second-site --catalogs 1 --block-servers 3 --proxies 0 >/dev/null
+install -D -o cowstore "$COWSTORE_CONFIG" cowstore/mirror/source.toml
+install -o cowstore second-site/admin.toml cowstore/mirror/destination.toml
+mirror_unit=cowstore-mirror@shows-comet
+for name in first second; do
+	cowstore put expected /shows/comet/$name >/dev/null
+	systemctl --user start $mirror_unit
+	until cowstore get /shows/comet/$name - --config second-site/admin.toml 2>/dev/null | cmp -s - expected; do sleep 0.1; done
+	[ $name = second ] || systemctl --user kill --kill-whom main --signal KILL $mirror_unit
+done
+echo "$mirror_unit has resumed"
+
+for unit in $mirror_unit cowstore-mount "${node_units[@]}"; do
 	systemctl --user stop "$unit"
 	[ "$(systemctl --user show --value -p Result "$unit")" = success ]
 done
