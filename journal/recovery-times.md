@@ -1,0 +1,62 @@
+# Recovery times at full size
+
+**Problem.** In [the third full-size run](full-size-with-proxies.md), publishes needed 8 s after a killed leader, 17 s after an overload and 45 s after a power loss, where 5, 10 and 60 are allowed. The suspects were
+windows that restart small, the pacing of late requests, cold caches and the clients' admission.
+
+## Most of it was the benchmark
+
+| seconds until the p99 of the operations that start then is near its usual level | killed leader | paused leader | overload | power loss |
+| --- | --- | --- | --- | --- |
+| reads | 4 | 3 | 3 | 25, and again from 29 to 36 |
+| publishes | 8 | 5 | 17 | 45 |
+
+Reads pass the same lookups, windows and admission as publishes, so none of the suspects fits. And the slow publishes of every second *ended* together: after the overload their p99 fell by one second each second.
+Of the slowest 1%'s 17.5 s, 17.4 were in no call.
+
+After its acknowledgement, a publish under a new name waited for the commits in flight on its source, because the benchmark needs them for the expected content. One late commit on a popular file so made
+every new clone of it late. Reads already deferred that wait, and publishes now do. **This changes the measurement, and not the product.** The late commits themselves still take as long, and count in the second of their start.
+The simulation's workload has no such wait, which is why it had recovered in a second.
+
+The window for late commits was at its floor of 1 in those seconds. It was left alone: it is what kept the reads near their limit.
+
+## A killed leader
+
+The followers waited for 460 ms of silence, although the dead process's host had refused their connections after a few. The election then took two terms, and 1 s in all. The proxies serve 1.6 times the target's reads, so each second without a
+leader takes another 1.7 to drain.
+
+A follower now needs only 140 ms of silence once a send to the leader has failed. A majority must still agree in the pre-vote, so one follower's firewall causes no election. In the simulation with blocks at a twentieth of the size, the reads' p99
+in the second of the kill is 240 ms. At full size without blocks it had been 630 ms. A paused leader accepts connections, and gains nothing.
+
+The cause of the second term is unknown: the logs do not record campaigns.
+
+## The client that stayed stuck
+
+After a simulated power loss, one client of 10,000 served nothing for over 5 s. It was always the one that had created the files, and so had a connection to almost every block server. Each connection failed once, with a reset from the
+rebooted host. That cost a retry token and a lookup of the route, and the failover went to another such connection. An empty budget allows about one probe a second.
+
+| option | verdict |
+| --- | --- |
+| Refund the token after a reset | The server would still be penalized, pinged and its route refreshed |
+| Close all idle connections after one reset | One restarted server would cost every busy client 1,200 handshakes |
+| **Repeat a get once, if its connection had worked and was reset** | Chosen, as HTTP clients do. It is bounded by the number of connections |
+
+**Wrong guess:** a request that had been delivered before the loss, on a connection that then sends nothing and so gets no reset. A dump of the goroutines showed the budget instead, and a log of that client's calls the resets.
+
+## The tail of reads
+
+1.61% of the ten minutes' reads took over 100 ms. Three of the 40 load hosts had 1.13 of that, and the median host 0.1% of its own. Each of the three lost 2.5 cores on average to other tenants, and over 4 in its bad seconds, while it used 2.
+Its *fastest* tenth then took over 100 ms, although a timer in its processes was only 4 ms late. So the queue is in the host's tunnel, which carries about 100 MB/s. No change of the protocol removes a read's 64 KiB.
+
+## Responses that waited for nothing
+
+A commit took 8.5 ms in the leader and 34 in the proxy. Its request waited up to 16 ms [to share a packet](packet-budget.md), and its response another 16. But the requests of one packet finish together, and the next packet's are
+at least 16 ms later. A lookup's responses were paced too: the first left alone, and the others of the same read barrier an interval later.
+
+A response now waits only until the last request of its socket read has finished, for at most the flush interval. That removed the server's pacer and the delay in the frame.
+
+| simulation of the catalog, 64 proxies, one run each | publish p50 | read p50 | packets/s of the busiest replica |
+| --- | --- | --- | --- |
+| before | 39 ms | 8.2 ms | 17,700 to 18,700 |
+| after | 28 ms | 8.3 ms | 16,600 to 17,300 |
+
+The model joins the responses of one instant anyway, so it cannot show a gain for lookups. The request's 16 ms stay: 8 would save a commit 5 ms and add 2,300 packets a second at the leader, whose round trip every read waits for.
