@@ -2,6 +2,7 @@ package catalogclient
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -70,6 +71,10 @@ func (c *call) forward(ctx context.Context) error {
 		err := c.runTry(ctx, deadline)
 		if isAnswer(err) || errcode.Classify(err) == errcode.Overloaded {
 			return err
+		}
+		if errors.Is(ctx.Err(), context.Canceled) {
+			// The client has abandoned the request, as after a hedge has won. That is no lack of a quorum.
+			return errcode.NoResponse.Errorf("%s was cancelled: %s", c.method.Name, err.Error())
 		}
 		if tryCount == 1 && c.scheduler.Now() > deadline {
 			// The request has waited at the leader, as for a turn.
