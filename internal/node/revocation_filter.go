@@ -72,7 +72,9 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 
 // installRemoteRevocationFilter is installRevocationFilter for a node that is no catalog replica.
 func installRemoteRevocationFilter(mux *rpc.Mux, catalog *catalogclient.Client) *revocationFilter {
-	filter := installRevocationFilter(mux, func(
+	var filter *revocationFilter
+	installGrantFilter(mux, catalog, func() *protocol.IdentityList { return filter.identities.Load() })
+	filter = installRevocationFilter(mux, func(
 		ctx context.Context, request *protocol.ListRevocationsRequest,
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, catalog, protocol.ListRevocations, request)

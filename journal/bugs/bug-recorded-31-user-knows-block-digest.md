@@ -12,3 +12,13 @@ to cover the script's case, which ends the reads of an open version (GO2) during
 loss of a grant with the revocations, so they could refuse an older signature. But it has to pass through every request for a block, the relays, and the proxies' shared downloads and cache, which would need the signing key.
 Each loss of any grant would also make all of the user's open files fetch a new one, and end those that were deleted or moved meanwhile. It would close the script's case, and not the confirmation of a guess within a family.
 Proxies alone are no remedy, since clients also reach block servers directly.
+
+**Narrowed with proxies: a user without any grant is refused.** The identities that every node fetches with the revocations now list such users. A block server or a proxy that finds its caller there asks the catalog, as for
+uploads, so a new grant works at once. Everyone else pays one search of a list that is usually empty. The script passed with it, and `TestUserWithoutAnyGrantCannotReadKnownBlocks` is its regression test. The script now leaves the user
+another grant, which is the case that remains.
+
+| for that case | why it was not built |
+| --- | --- |
+| Proxies check each family with the catalog, and cache the verdict | Large reads go directly to 1,200 servers, which would each ask for themselves: up to one catalog request for each read |
+| The same, only for users who have ever lost a grant | A digest never expires, so in time that is most users, for ever |
+| Signed capabilities, as above | They remain the only complete remedy. Mounts of different users share directory entries through the proxies' cache, which would then have to sign too |

@@ -16,3 +16,7 @@ refusal could pass it.
 **Narrowed with proxies.** A server whose fetch is unanswered for 0.5 s asks two proxies, and also refuses the users in their lists. That needs no trust: the list admits nobody, is not saved,
 and is dropped at the catalog's next answer. The script passed with it, and `TestBlockServerWithoutACatalogLearnsARevocationFromAProxy` is its regression test. The script now
 runs without proxies, for the case that remains, in which no running node knows of the revocation.
+
+**Examined again, and left.** Block servers could also ask each other, as they ask the proxies. That would help only a server that reaches its peers, and no replica or proxy, and it would let one faulty server deny service to every user
+wherever the catalog is unreachable. It would not pass the script either, in which every running node was paused before the revocation. There, no fix is possible: the servers' inputs are those of a plain catalog outage, in which
+open files must stay readable.

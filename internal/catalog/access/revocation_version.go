@@ -30,6 +30,6 @@ func (s *Service) GetRevocationVersion() (*protocol.RevocationVersion, error) {
 func hashIdentities(list *protocol.IdentityList, keptBytesByWriter map[uint64]int64) uint64 {
 	hash := fnv.New64a()
 	fmt.Fprint(hash, list.GetCatalogs(), list.GetBlockServers(), list.GetRemovedBlockServers(), list.GetRemovedProxies(),
-		keptBytesByWriter)
+		list.GetCredentialsWithoutGrants(), keptBytesByWriter)
 	return hash.Sum64()
 }

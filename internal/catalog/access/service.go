@@ -52,6 +52,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListRevocations, s.listRevocations)
 	rpc.Handle(mux, protocol.GetRestrictionMark, s.getRestrictionMark)
 	rpc.Handle(mux, protocol.AuthorizeUpload, s.authorizeUpload)
+	rpc.Handle(mux, protocol.AuthorizeDownload, s.authorizeDownload)
 }
 
 // NewPeer returns the identity in user's certificates.

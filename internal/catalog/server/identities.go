@@ -29,6 +29,7 @@ func (s *Server) RefreshRevocations(
 		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
 		identities.RemovedProxies = proxies.ListRemovedNames(reader)
 		identities.KeptBytesByWriter = computeKeptBytesByWriter(reader)
+		identities.CredentialsWithoutGrants = access.ListCredentialsWithoutGrants(reader)
 		return nil
 	})
 	if err != nil {

@@ -634,8 +634,10 @@ type IdentityList struct {
 	// that are kept after a quota refusal.
 	KeptBytesByWriter map[uint64]int64 `protobuf:"bytes,6,rep,name=kept_bytes_by_writer,json=keptBytesByWriter,proto3" json:"kept_bytes_by_writer,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	RemovedProxies    []string         `protobuf:"bytes,7,rep,name=removed_proxies,json=removedProxies,proto3" json:"removed_proxies,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// From level 3: the credential ID of each user who may read no path.
+	CredentialsWithoutGrants []uint64 `protobuf:"fixed64,8,rep,packed,name=credentials_without_grants,json=credentialsWithoutGrants,proto3" json:"credentials_without_grants,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *IdentityList) Reset() {
@@ -706,6 +708,13 @@ func (x *IdentityList) GetKeptBytesByWriter() map[uint64]int64 {
 func (x *IdentityList) GetRemovedProxies() []string {
 	if x != nil {
 		return x.RemovedProxies
+	}
+	return nil
+}
+
+func (x *IdentityList) GetCredentialsWithoutGrants() []uint64 {
+	if x != nil {
+		return x.CredentialsWithoutGrants
 	}
 	return nil
 }
@@ -1195,14 +1204,15 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\x04 \x01(\v2\x16.cowstore.IdentityListR\n" +
 	"identities\x12/\n" +
-	"\x13supports_identities\x18\x05 \x01(\bR\x12supportsIdentities\"\xf4\x02\n" +
+	"\x13supports_identities\x18\x05 \x01(\bR\x12supportsIdentities\"\xb2\x03\n" +
 	"\fIdentityList\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\bcatalogs\x18\x02 \x03(\tR\bcatalogs\x12#\n" +
 	"\rblock_servers\x18\x03 \x03(\tR\fblockServers\x122\n" +
 	"\x15removed_block_servers\x18\x04 \x03(\tR\x13removedBlockServers\x12^\n" +
 	"\x14kept_bytes_by_writer\x18\x06 \x03(\v2-.cowstore.IdentityList.KeptBytesByWriterEntryR\x11keptBytesByWriter\x12'\n" +
-	"\x0fremoved_proxies\x18\a \x03(\tR\x0eremovedProxies\x1aD\n" +
+	"\x0fremoved_proxies\x18\a \x03(\tR\x0eremovedProxies\x12<\n" +
+	"\x1acredentials_without_grants\x18\b \x03(\x06R\x18credentialsWithoutGrants\x1aD\n" +
 	"\x16KeptBytesByWriterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x81\x01\n" +

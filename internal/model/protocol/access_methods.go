@@ -22,6 +22,9 @@ var (
 	// AuthorizeUpload returns errcode.PermissionDenied unless the user has a write grant.
 	AuthorizeUpload = rpc.NewMethod[User, Empty](146,
 		"AuthorizeUpload", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)
+	// AuthorizeDownload returns errcode.PermissionDenied unless the user may read some path.
+	AuthorizeDownload = rpc.NewMethod[User, Empty](490,
+		"AuthorizeDownload", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved, rpc.KindProxy)
 
 	SetQuota = rpc.NewMethod[Quota, Empty](150, "SetQuota", rpc.RoleAdmin)
 	// ListQuotas returns the quotas on the paths that the caller may read.

@@ -558,6 +558,15 @@ func (m *IdentityList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.CredentialsWithoutGrants) > 0 {
+		for iNdEx := len(m.CredentialsWithoutGrants) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CredentialsWithoutGrants[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CredentialsWithoutGrants)*8))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.RemovedProxies) > 0 {
 		for iNdEx := len(m.RemovedProxies) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RemovedProxies[iNdEx])
@@ -1232,6 +1241,9 @@ func (m *IdentityList) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if len(m.CredentialsWithoutGrants) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.CredentialsWithoutGrants)*8)) + len(m.CredentialsWithoutGrants)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2776,6 +2788,58 @@ func (m *IdentityList) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RemovedProxies = append(m.RemovedProxies, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 8:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.CredentialsWithoutGrants = append(m.CredentialsWithoutGrants, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.CredentialsWithoutGrants) == 0 {
+					m.CredentialsWithoutGrants = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.CredentialsWithoutGrants = append(m.CredentialsWithoutGrants, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field CredentialsWithoutGrants", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
