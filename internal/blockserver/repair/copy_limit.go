@@ -27,13 +27,13 @@ func (s *Service) setCopyLimit(isPaused bool, bytesPerSecond int64) {
 	}
 }
 
+func (l *copyLimit) isUnrestricted() bool { return !l.isPaused && l.bytesPerSecond == 0 }
+
 // computeDelay returns how long a copy must wait at elapsed after one of byteCount began. It may be sched.NoTimeout.
+// It requires a restriction.
 func (l *copyLimit) computeDelay(byteCount int64, elapsed time.Duration) time.Duration {
-	switch {
-	case l.isPaused:
+	if l.isPaused {
 		return sched.NoTimeout
-	case l.bytesPerSecond == 0:
-		return 0
 	}
 	return max(time.Duration(byteCount*int64(time.Second)/l.bytesPerSecond)-elapsed, 0)
 }
@@ -55,10 +55,13 @@ func (r *replica) runCopyStep(
 	scheduler, localStore := r.service.options.Scheduler, r.store
 	current, _ := r.service.getSettings()
 	for {
-		var limit *copyLimit
 		var delay time.Duration
-		err := localStore.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
-			if limit = r.service.copyLimit.Load(); urgency == lastCopyPriority {
+		limit, isOutdated := r.service.copyLimit.Load(), false
+		self := &waiter{urgency: urgency, isShared: urgency == lastCopyPriority || limit.isUnrestricted()}
+		err := localStore.throttle.runStep(ctx, self, func() (byteCount int64, err error) {
+			if isOutdated = urgency != lastCopyPriority && limit != r.service.copyLimit.Load(); isOutdated {
+				return 0, nil
+			} else if self.isShared {
 				return step(new(copyLimit).countStepBlocks(current.BlockSize))
 			}
 			now := scheduler.Now()
@@ -69,7 +72,9 @@ func (r *replica) runCopyStep(
 			localStore.lastCopyBytes, localStore.lastCopyTime = byteCount, now
 			return byteCount, err
 		})
-		if delay == 0 {
+		if isOutdated {
+			continue
+		} else if delay == 0 {
 			return err
 		} else if delay != sched.NoTimeout {
 			// The blocks with the fewest copies wake first.

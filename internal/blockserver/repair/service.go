@@ -104,7 +104,7 @@ type managedStore struct {
 	throttle        *throttle
 	fillPermits     *sched.Semaphore
 	settingsChanged sched.Signal
-	// Only the holder of throttle's turn uses the size and the start of the latest step that copyLimit covers.
+	// Only the holder of an unshared turn uses the size and the start of the latest step that copyLimit covers.
 	lastCopyBytes int64
 	lastCopyTime  time.Duration
 	// replicas is written only by the heartbeat loop, under Service.mutex.

@@ -24,11 +24,13 @@ const (
 	// A hard disk never reaches busyPutRate with 4 MiB blocks, so only its queue divides its time.
 	busyPutRate    = 100
 	maxPauseFactor = 7
+	// maxSharedTurnCount copy steps run together, so that a disk has work while one step waits for a busy peer.
+	maxSharedTurnCount = 2
 	// maxPause keeps a step that waited for a slow peer from being multiplied.
 	maxPause = 500 * time.Millisecond
 )
 
-// throttle runs the background steps of one store one at a time, by priority, within a rate limit.
+// throttle runs the background steps of one store in turns, by priority, within a rate limit.
 type throttle struct {
 	scheduler      sched.Scheduler
 	bytesPerSecond int64
@@ -36,11 +38,13 @@ type throttle struct {
 	countPutBlocks func() int64
 
 	mutex     sync.Mutex
-	isBusy    bool
 	turnCount int
+	// holders have a turn. A second one joins only if both share theirs, and the latest step was followed by no pause.
+	holders   []*waiter
+	hasPaused bool
 	// waiters is in order of arrival.
 	waiters []*waiter
-	// Only the holder of the turn uses the remaining fields. nextStart is the earliest time of the next step.
+	// nextStart is the earliest time of the next step.
 	nextStart time.Duration
 	// lastPutCount was read at lastEnd, the end of the previous step.
 	lastEnd      time.Duration
@@ -48,32 +52,41 @@ type throttle struct {
 }
 
 type waiter struct {
-	urgency priority
-	granted sched.Signal
+	urgency  priority
+	isShared bool
+	granted  sched.Signal
 }
 
 // run waits for its turn and calls step, which returns the number of bytes that it moved. While clients put many
 // blocks, the turn is followed by a pause, unless the step saved a last copy.
 func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64, error)) error {
-	if !t.acquireTurn(ctx, urgency) {
+	return t.runStep(ctx, &waiter{urgency: urgency}, step)
+}
+
+// runStep is run for a waiter that may share its turn.
+func (t *throttle) runStep(ctx context.Context, self *waiter, step func() (int64, error)) error {
+	nextStart, hasTurn := t.acquireTurn(ctx, self)
+	if !hasTurn {
 		return ctx.Err()
 	}
-	defer t.releaseTurn()
-	if err := sched.Sleep(ctx, t.scheduler, t.nextStart-t.scheduler.Now()); err != nil {
+	defer t.releaseTurn(self)
+	if err := sched.Sleep(ctx, t.scheduler, nextStart-t.scheduler.Now()); err != nil {
 		return err
 	}
-	start := t.scheduler.Now()
+	t.mutex.Lock()
+	start, previousEnd, previousPutCount := t.scheduler.Now(), t.lastEnd, t.lastPutCount
+	t.mutex.Unlock()
 	byteCount, err := step()
-	end := t.scheduler.Now()
-	putCount := t.countPutBlocks()
-	putRate := float64(putCount-t.lastPutCount) / max(end-t.lastEnd, 1).Seconds()
-	period := time.Duration(byteCount * int64(time.Second) / t.bytesPerSecond)
-	if err == nil && urgency > lastCopyPriority {
-		period = max(period, end-start+computePause(end-start, putRate))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	end, putCount := t.scheduler.Now(), t.countPutBlocks()
+	t.nextStart = max(t.nextStart, start) + time.Duration(byteCount*int64(time.Second)/t.bytesPerSecond)
+	putRate := float64(putCount-previousPutCount) / max(end-previousEnd, 1).Seconds()
+	pause := computePause(end-start, putRate)
+	if t.hasPaused = pause > 0 && err == nil && self.urgency > lastCopyPriority; t.hasPaused {
+		t.nextStart = max(t.nextStart, end+pause)
 	}
-	t.nextStart = start + period
-	t.lastEnd = end
-	t.lastPutCount = putCount
+	t.lastEnd, t.lastPutCount = end, putCount
 	return err
 }
 
@@ -82,49 +95,45 @@ func computePause(stepDuration time.Duration, putRate float64) time.Duration {
 	return min(time.Duration(min(putRate/busyPutRate, maxPauseFactor))*stepDuration, maxPause)
 }
 
-// acquireTurn returns false if ctx ended first.
-func (t *throttle) acquireTurn(ctx context.Context, urgency priority) bool {
-	self := &waiter{urgency: urgency, granted: sched.NewSignal()}
+// acquireTurn returns the earliest start of the step, or false if ctx ended first.
+func (t *throttle) acquireTurn(ctx context.Context, self *waiter) (nextStart time.Duration, hasTurn bool) {
+	self.granted = sched.NewSignal()
 	t.mutex.Lock()
 	t.waiters = append(t.waiters, self)
-	if !t.isBusy {
-		t.grantTurn()
-	}
+	t.grantTurns()
 	t.mutex.Unlock()
 
 	t.scheduler.Wait(ctx, self.granted, sched.NoTimeout)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !t.removeWaiter(self)
+	t.waiters = removeWaiter(t.waiters, self)
+	return t.nextStart, slices.Contains(t.holders, self)
 }
 
-func (t *throttle) releaseTurn() {
+func (t *throttle) releaseTurn(self *waiter) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.grantTurn()
+	t.holders = removeWaiter(t.holders, self)
+	t.grantTurns()
 }
 
-// grantTurn requires the mutex.
-func (t *throttle) grantTurn() {
-	t.isBusy = len(t.waiters) > 0
-	if !t.isBusy {
-		return
+// grantTurns requires the mutex.
+func (t *throttle) grantTurns() {
+	for len(t.waiters) > 0 && len(t.holders) < maxSharedTurnCount {
+		next := t.waiters[0]
+		if (t.turnCount+1)%fairTurnPeriod != 0 {
+			next = slices.MinFunc(t.waiters, func(a, b *waiter) int { return cmp.Compare(a.urgency, b.urgency) })
+		}
+		if len(t.holders) > 0 && (t.hasPaused || !next.isShared || !t.holders[0].isShared) {
+			return
+		}
+		t.turnCount++
+		t.waiters, t.holders = removeWaiter(t.waiters, next), append(t.holders, next)
+		next.granted.Notify()
 	}
-	next := t.waiters[0]
-	t.turnCount++
-	if t.turnCount%fairTurnPeriod != 0 {
-		next = slices.MinFunc(t.waiters, func(a, b *waiter) int { return cmp.Compare(a.urgency, b.urgency) })
-	}
-	t.removeWaiter(next)
-	next.granted.Notify()
 }
 
-// removeWaiter requires the mutex. It reports whether removed was waiting.
-func (t *throttle) removeWaiter(removed *waiter) bool {
-	index := slices.Index(t.waiters, removed)
-	if index >= 0 {
-		t.waiters = slices.Delete(t.waiters, index, index+1)
-	}
-	return index >= 0
+func removeWaiter(waiters []*waiter, removed *waiter) []*waiter {
+	return slices.DeleteFunc(waiters, func(other *waiter) bool { return other == removed })
 }
