@@ -1,6 +1,6 @@
 # guides-4: A large machine of a small cluster stays emptier than the others
 
-Status: open
+Status: fixed
 
 A tester, a model, saw it, and another isolated it. Promise: P18.
 
@@ -15,3 +15,14 @@ It now writes 54 MiB instead of 64, which fit even if the uploads avoid the larg
 
 A fixer, a model, read the planner and wrote no code. The limit keeps three partitions writable without that machine (P4). An exchange would help only while sizes differ:
 with 40 of 43 equal partitions, the machine holds 93% of the data, and equal loads need 99%.
+
+**Fixed.** There were two causes, and the script needs both changes. Each figure is the runs that came within 5%.
+
+| change | runs |
+| --- | --- |
+| Three other stores form only one set of three, so one partition off the large machine suffices instead of three | 3 of 6 |
+| A move of an empty partition no longer counts as a recent move. After the large machine had joined, every small one was barred from receiving for 24 hours, unless the difference reached 17.5% | 2 of 8 |
+| both | 8 of 8 |
+
+**Wrong guess:** that only the large machine was behind. In the first run that failed after the first change, the largest difference was between two small ones.
+`TestLargestMachineLacksOnlyThePartitionThatItsOutageNeeds` and `TestMoveOfAnEmptyPartitionMayBeReversed` each fail without their change.

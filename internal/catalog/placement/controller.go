@@ -112,7 +112,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		s.writable.Store(writable)
 		s.moves.annotateStores(cluster, now)
 		plan := policy.ComputePlan(cluster, s.options.Scheduler)
-		s.moves.recordMoves(plan, now)
+		s.moves.recordMoves(cluster, plan, now)
 		plan.Creations = chooseCreations(plan.Creations, adoptions, isAwaitingServers)
 		s.recordPlan(plan, formerMemberUpdates)
 		// Replacements go first: of two updates of one partition, only the first takes effect.

@@ -31,9 +31,10 @@ func (h moveHistory) annotateStores(cluster *policy.Cluster, now time.Duration) 
 	}
 }
 
-func (h moveHistory) recordMoves(plan policy.Plan, now time.Duration) {
+// recordMoves omits the moves of empty partitions, whose reversal wastes no copy.
+func (h moveHistory) recordMoves(cluster *policy.Cluster, plan policy.Plan, now time.Duration) {
 	for _, replacement := range plan.Replacements {
-		if replacement.Reason == policy.Rebalance {
+		if replacement.Reason == policy.Rebalance && cluster.Partitions[replacement.Partition-1].Bytes > 0 {
 			h[replacement.Old], h[replacement.New] = move{policy.Outgoing, now}, move{policy.Incoming, now}
 		}
 	}

@@ -36,6 +36,12 @@ func countPartitions(storeCount, replicasPerStore int) int {
 	return (storeCount*replicasPerStore + block.ReplicaCount - 1) / block.ReplicaCount
 }
 
+// countRequiredWritable returns how many partitions must be writable on storeCount stores. More than there are sets of
+// three stores would add no route for an upload.
+func countRequiredWritable(storeCount int) int {
+	return min(countPartitions(storeCount, minWritableReplicasPerStore), storeCount*(storeCount-1)*(storeCount-2)/6)
+}
+
 // IsBootstrapping reports whether most of a new cluster's partitions are yet to be created, in the map or on their
 // stores.
 func (c *Cluster) IsBootstrapping() bool {
@@ -76,7 +82,7 @@ func (p *planner) keepWritableWithout(excludedRack string) {
 		return store.Liveness == Up && !store.IsInMaintenance && store.FreeBytes >= p.MinFreeBytes &&
 			(excludedRack == "" || store.Rack != excludedRack)
 	}
-	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
+	deficit := countRequiredWritable(countFunc(p.destinations, isUsable))
 	maxBytes := p.computeMaxPartitionBytes()
 	defer clear(p.growthBytes)
 	hasWritablePartition := false

@@ -72,9 +72,7 @@ func (p *planner) planRebalancing() {
 		return !store.isInService() || !p.canSend(store)
 	})
 	slices.SortFunc(sources, compareLoads)
-	// Some partitions must stay writable without any one machine, however large it is.
-	maxCountPerMachine := len(p.Partitions) - countPartitions(len(p.Stores), minWritableReplicasPerStore)
-	countsByMachine := p.countPartitionsByMachine()
+	allowances := p.computeMachineAllowances()
 	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
 		// A store that has returned looks empty until its former memberships are reinstated or released.
 		allocated := p.allocations[destination.Index]
@@ -91,11 +89,11 @@ func (p *planner) planRebalancing() {
 			if (source.RecentMove == Incoming || destination.RecentMove == Outgoing) && gap <= reversalFactor*tolerance {
 				continue
 			}
-			if source.Machine != destination.Machine && countsByMachine[destination.Machine] >= maxCountPerMachine {
+			if source.Machine != destination.Machine && allowances[destination.Machine] <= 0 {
 				continue
 			}
 			if partition := p.choosePartition(source, destination, maxGapFraction*gap); partition != nil {
-				countsByMachine[destination.Machine]++
+				allowances[destination.Machine]--
 				p.replace(partition, source, destination, Rebalance)
 				sources = slices.Delete(sources, index, index+1)
 				break
@@ -104,12 +102,18 @@ func (p *planner) planRebalancing() {
 	}
 }
 
-func (p *planner) countPartitionsByMachine() map[string]int {
-	counts := map[string]int{}
+// computeMachineAllowances returns how many more partitions each machine may receive. However large it is, enough
+// must stay writable without it.
+func (p *planner) computeMachineAllowances() map[string]int {
+	allowances, storeCounts := map[string]int{}, map[string]int{}
 	for _, store := range p.Stores {
-		counts[store.Machine] += len(p.allocations[store.Index].partitions)
+		allowances[store.Machine] -= len(p.allocations[store.Index].partitions)
+		storeCounts[store.Machine]++
 	}
-	return counts
+	for machine, storeCount := range storeCounts {
+		allowances[machine] += len(p.Partitions) - countRequiredWritable(len(p.Stores)-storeCount)
+	}
+	return allowances
 }
 
 // choosePartition returns a random partition of source that adds at most maxLoad to destination, or nil.

@@ -79,3 +79,11 @@ func TestFullMemberThatLacksBlocksIsReplaced(t *testing.T) {
 	require.Equal(t, m.Partitions[0].ID, replacements[0].Partition)
 	require.Equal(t, member.Store.ID, replacements[0].Old)
 }
+
+func TestLargestMachineLacksOnlyThePartitionThatItsOutageNeeds(t *testing.T) {
+	m := newBalancedModel(t, 4, 1, 1)
+	m.Stores[0].FreeBytes *= 3
+	m.converge()
+	lacksMachine := func(partition Partition) bool { return !partition.hasStore(m.Stores[0]) }
+	require.Equal(t, 1, countFunc(m.Partitions, lacksMachine))
+}
