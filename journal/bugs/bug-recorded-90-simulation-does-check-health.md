@@ -16,3 +16,9 @@ Seeds 1100001 to 1100400 passed. `TestStatusFollowsAFault` now also requires an 
 | A leader that the only client cannot reach, while another host polls `status` each second | The client fails: promises-8 |
 
 `test/bugs/testdata/remaining/recorded-90_slow_node_raises_no_alert.sh` shows the first case. No fix was attempted.
+
+**Narrowed.** The delays are log-uniform, so 29% of the checks time out, and three in a row are rare. Three separate timeouts among a node's last 32 checks now raise the warning `node_link_unstable`
+(`TestOnlySeparateTimeoutsMakeALinkUnstable`). By that probability it takes about 15 checks: under two minutes in a small cluster, and a quarter of an hour among 1,200 servers.
+
+The script still fails, because it requires an unhealthy cluster within 30 s. That time has four checks of a block server, which all pass in a quarter of the runs. Only more checks would help, and the leader's link is
+what limits a large cluster. Making the alert critical would let an overload make the cluster unhealthy for minutes afterwards.

@@ -3,6 +3,7 @@ package nodecheck
 import (
 	"bytes"
 	"fmt"
+	"math/bits"
 	"slices"
 	"strings"
 	"time"
@@ -48,7 +49,7 @@ func (r result) buildNetworkAlert(subject, leader string, peers []string) *proto
 		}
 	}
 	if r.failureCount < minFailureCount {
-		return nil
+		return r.buildIntermittentAlert(subject, leader)
 	}
 	if r.err != nil {
 		return &protocol.Alert{
@@ -67,6 +68,20 @@ func (r result) buildNetworkAlert(subject, leader string, peers []string) *proto
 		Message: fmt.Sprintf("%s cannot call the block servers at %s: %s",
 			subject, strings.Join(failed, ", "), r.response.PeerErrors[failed[0]]),
 		Remedy: "check the routes and firewalls between them",
+	}
+}
+
+// buildIntermittentAlert names a node that answers between its failures, and so never counts as faulty.
+func (r result) buildIntermittentAlert(subject, leader string) *protocol.Alert {
+	timeoutCount := bits.OnesCount32(r.timeoutHistory)
+	if timeoutCount < minFailureCount {
+		return nil
+	}
+	return &protocol.Alert{
+		Name: "node_link_unstable",
+		Message: fmt.Sprintf("%s has stopped answering %s %d times in its last 32 checks",
+			subject, leader, timeoutCount),
+		Remedy: "check its load, and the packet loss and delay between them",
 	}
 }
 

@@ -74,6 +74,8 @@ type result struct {
 	err          error
 	clockSkew    time.Duration
 	failureCount int
+	// timeoutHistory has a bit for each of the last 32 checks, newest lowest: whether it began a series of timeouts.
+	timeoutHistory uint32
 	// The counts are those since the previous check, if hasCounts.
 	newRequestCount, newEssentialCount, newRedirectCount uint64
 	hasCounts                                            bool
@@ -227,6 +229,9 @@ func (s *Service) checkNode(ctx context.Context, address string, peers []string)
 		latest.newRequestCount = response.RequestCount - min(response.RequestCount, previous.response.RequestCount)
 		latest.newEssentialCount = response.EssentialCount - min(response.EssentialCount, previous.response.EssentialCount)
 		latest.newRedirectCount = response.RedirectCount - min(response.RedirectCount, previous.response.RedirectCount)
+	}
+	if latest.timeoutHistory = previous.timeoutHistory << 1; rpc.IsUnanswered(err) && !previous.isSilent() {
+		latest.timeoutHistory |= 1
 	}
 	// Any other error is an answer, such as that of a release without this method.
 	if rpc.IsUnanswered(err) || len(response.GetPeerErrors()) >= minPeerErrorCount || response.GetMethodFault() != "" {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -153,4 +154,26 @@ func TestMethodFaultNeedsRecentConsecutiveInternalErrors(t *testing.T) {
 		time.Sleep(methodFaultTimeout)
 		require.Empty(t, describeFaultAfter())
 	})
+}
+
+func TestOnlySeparateTimeoutsMakeALinkUnstable(t *testing.T) {
+	// Each x is a check that times out.
+	for checks, expectedCount := range map[string]int{
+		"x..xx.x.": 1, ".xxxxxx.": 0, "x..x....": 0, "x.x.x" + strings.Repeat(".", 28): 0,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			leader := testNode{sched.System, "leader", new(atomic.Pointer[nodeFault])}
+			service := NewService(Options{Scheduler: leader, Caller: leader})
+			for _, check := range checks {
+				leader.fault.Store(&nodeFault{losesPayloads: check == 'x'})
+				service.checkNode(t.Context(), faultyAddress, nil)
+			}
+			status := &protocol.ClusterStatus{Nodes: listTestNodes()}
+			service.ReportStatus(status)
+			require.Len(t, status.Alerts, expectedCount, checks)
+			for _, alert := range status.Alerts {
+				require.Equal(t, "node_link_unstable", alert.Name)
+			}
+		})
+	}
 }
