@@ -39,3 +39,5 @@ func TestUserWithoutAnyGrantCannotReadKnownBlocks(t *testing.T) {
 	cluster.MustRun(t, "grant", "artist", "read", "/show")
 	require.NoError(t, artist.getBlock(address, request))
 }
+
+func init() { methodsByCallers["block-server removed proxy"] += " AuthorizeDownload" }
