@@ -53,6 +53,7 @@ var (
 	eventHeldVersionErased         = declareRace("snapshot: holds a version that purge erases")
 	eventRemovedSnapshotRead       = declareRace("snapshot: is read 2 hours after its removal or expiry")
 	eventSnapshotOutlastsRetention = declareRace("snapshot: holds a version 2 hours after its retention")
+	eventSnapshotRotated           = declareRace("snapshot: is rotated away by its schedule")
 	eventLockedCommit              = declareRace("lock: a holder commits")
 	eventSharedLockLapsed          = declareRace("lock: a shared lock lapses")
 	eventExclusiveLockLapsed       = declareRace("lock: an exclusive lock lapses")

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"math"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
@@ -38,6 +36,7 @@ const (
 	commandRetireVersions = 201
 	commandCreateSnapshot = 202
 	commandRemoveSnapshot = 203
+	commandRunSchedules   = 205
 	commandRaiseLevel     = 170
 )
 
@@ -130,6 +129,8 @@ func (o *oracle) observeCommand(index uint64, command []byte) {
 		o.snapshots.observeCreation(index, decodeMessage[catalogpb.CreateSnapshot](body))
 	case commandRemoveSnapshot:
 		o.snapshots.observeRemoval(decodeMessage[catalogpb.RemoveSnapshot](body))
+	case commandRunSchedules:
+		o.snapshots.observeRotation(index)
 	case commandBeginCycle, commandRecordShard:
 		o.observeMarking()
 	case commandRaiseLevel:
@@ -214,11 +215,10 @@ func readReference[T any](source *reference, read func(state.Reader) T) (result 
 
 // listFiles returns the files at or below directory.
 func (r *reference) listFiles(directory string) []*protocol.FileInfo {
-	ctx := rpc.WithPeer(context.Background(), rpc.Peer{Name: "oracle", Role: rpc.RoleAdmin})
 	var files []*protocol.FileInfo
 	request := &protocol.ListRequest{Path: directory}
 	for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
-		page := mustSucceed(r.service.ListDirectory(ctx, request))
+		page := mustSucceed(r.service.ListDirectory(adminContext, request))
 		for _, entry := range page.Files {
 			if entry.Type == protocol.FileType_FILE_TYPE_DIRECTORY {
 				files = append(files, r.listFiles(entry.Path)...)

@@ -38,6 +38,9 @@ func (s *simulation) checkRecovery(findDivergence func() error) {
 	for _, workstation := range s.clients {
 		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
 	}
+	if s.hasScheduledSnapshots {
+		s.clients[0].requireSuccess("remove the scheduled snapshots", (*operation).removeScheduledSnapshots)
+	}
 	for err := findDivergence(); err != nil; err = findDivergence() {
 		if s.Now() >= s.faultDeadline+reclamationDeadline {
 			s.Failf("promise 4: %s after the last fault, %w", reclamationDeadline, err)

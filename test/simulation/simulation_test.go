@@ -57,6 +57,8 @@ type simulation struct {
 	leavingCatalog string
 	// mayNeedOverride means that the last damage to the catalog left no majority of its disks intact.
 	mayNeedOverride bool
+	// hasScheduledSnapshots means that a schedule may exist.
+	hasScheduledSnapshots bool
 	// overrideTime is when trust-disk last succeeded.
 	overrideTime time.Duration
 

@@ -123,7 +123,7 @@ func useSnapshot(use func(*operation, pastTree) error) func(*operation) error {
 		if err = use(o, pastTree{view, opened.Path, record.files}); errors.Is(err, cowstore.ErrStale) {
 			return cowstore.ErrLeaseExpired // checkError requires that a lease was lost.
 		}
-		o.countEventIf(err == nil && o.Now() > record.retainUntil+2*time.Hour, eventRemovedSnapshotRead)
+		o.countEventIf(err == nil && o.Now()-2*time.Hour > record.retainUntil, eventRemovedSnapshotRead)
 		return err
 	})
 }

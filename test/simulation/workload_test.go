@@ -56,6 +56,7 @@ var operations = []action[func(*operation) error]{
 	{"move a directory", 1, newCommitOperation((*commit).moveDirectory)},
 	{"take a snapshot", 3, requireLevel3((*operation).createSnapshot)},
 	{"remove a snapshot", 1, requireLevel3((*operation).removeSnapshot)},
+	{"change a snapshot schedule", 1, requireLevel3((*operation).changeSchedule)},
 	{"read a snapshot", 3, useSnapshot((*operation).readPast)},
 	{"restore from a snapshot", 1, useSnapshot((*operation).restorePast)},
 	{"read a past time", 1, useTime((*operation).readPast)},

@@ -23,7 +23,8 @@ import (
 const (
 	minScheduleInterval  = time.Second
 	schedulePollInterval = 500 * time.Millisecond
-	// idlePollInterval applies while there is no schedule, in case the request that adds one ends before its command.
+	// idlePollInterval applies while no schedule is due sooner, in case the clock steps, or the request that adds one
+	// ends before its command.
 	idlePollInterval = time.Minute
 	// scheduleBatchLength is low, because each rotation reads its directory's snapshots.
 	scheduleBatchLength = 8
@@ -151,12 +152,12 @@ func (s *Service) runSnapshotSchedules(ctx context.Context) {
 	for ctx.Err() == nil {
 		interval := idlePollInterval
 		s.logFailure(ctx, "read the snapshot schedules", s.readLocal(func(reader state.Reader) {
-			for range scheduleKeys.Scan(reader, nil, nil) {
-				interval = schedulePollInterval
-				break
+			now := s.options.Scheduler.WallTime().UnixNano()
+			for _, row := range snapshotSchedules.Scan(reader, nil, nil) {
+				interval = min(interval, time.Duration(row.Schedule.Interval)-time.Duration(now-row.LastTime))
 			}
 		}))
-		s.options.Scheduler.Wait(ctx, s.scheduleAdded, interval)
+		s.options.Scheduler.Wait(ctx, s.scheduleAdded, max(interval, schedulePollInterval))
 		s.logFailure(ctx, "take scheduled snapshots", s.runDueSchedules(ctx, s.options.Scheduler.WallTime))
 	}
 }
