@@ -22,6 +22,9 @@ type fileContent struct {
 	existingPath string
 	// relatives are the files that it derives from. If none is known, it is compared with its whole family.
 	relatives []existingFile
+	// parts are staged before it. isPart is set in each of them.
+	parts  []*fileContent
+	isPart bool
 }
 
 // existingFile is a file of the destination, with the root that it has in the source. That is zero if it is unknown.

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -32,6 +33,7 @@ import (
 const (
 	showPath       = "/shows/comet"
 	blockSize      = clienttest.BlockSize
+	leafSize       = 64 * blockSize
 	requestTimeout = 10 * time.Second
 	epochInterval  = 5 * time.Second
 	leaseTTL       = 30 * time.Second
@@ -243,8 +245,9 @@ func (l *faultyLink) Call(
 type fixture struct {
 	t                   *testing.T
 	source, destination *site
-	// operationLimit, unless it is 0, replaces that of each worker.
+	// operationLimit and partSize, unless they are 0, replace those of each worker.
 	operationLimit int
+	partSize       int64
 	delay          time.Duration
 	wrapCommit     func(deliver func())
 }
@@ -284,9 +287,7 @@ func (f *fixture) newWorker(options Options) *worker {
 	w.Mirror, err = New(f.source.openCluster(w.sourceLink, options.Logger),
 		f.destination.openCluster(w.destinationLink, options.Logger), options)
 	require.NoError(f.t, err)
-	if f.operationLimit != 0 {
-		w.operationLimit = f.operationLimit
-	}
+	w.operationLimit, w.partSize = cmp.Or(f.operationLimit, w.operationLimit), cmp.Or(f.partSize, w.partSize)
 	return w
 }
 

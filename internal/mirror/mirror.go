@@ -64,6 +64,7 @@ type Mirror struct {
 	workerID              uint64
 	// operationLimit bounds the commit that publishes a step.
 	operationLimit int
+	partSize       int64
 
 	// isAttached means that the destination has had this mirror's row.
 	isAttached bool
@@ -71,6 +72,8 @@ type Mirror struct {
 	createdTime int64
 	// writtenState is the row that this worker has just committed, or nil. It saves the next phase a round trip.
 	writtenState *protocol.MirrorState
+	// failureTime is when the run of failures began, or 0 after any progress.
+	failureTime time.Duration
 	// planned is the last step, or nil.
 	planned *step
 	// snapshotCopies is the last list of the destination's snapshots.
@@ -121,6 +124,7 @@ func New(source, destination *Cluster, options Options) (*Mirror, error) {
 		options: options, scheduler: source.scheduler, source: source, destination: destination,
 		destinationTree: &treeReader{cluster: destination, root: root},
 		stagingPath:     protocol.GetMirrorStagingPath(root), operationLimit: limits.MaxOperationsPerMirrorCommit,
+		partSize: defaultPartSize,
 	}
 	m.stepPath, m.workerID = path.Join(m.stagingPath, "step"), m.drawIdentifier()
 	m.copier = familycopy.NewCopier(m.scheduler, source.blocks, destination.blocks,
@@ -151,18 +155,30 @@ func (m *Mirror) Run(ctx context.Context) error {
 		case isDone:
 			return nil
 		case err == nil || errors.Is(err, errSuperseded) || ctx.Err() != nil:
-			failureCount = 0
+			failureCount, m.failureTime = 0, 0
 		case !m.isRetryable(err, failureCount):
 			return err
 		default:
 			m.writtenState = nil
+			m.recordFailure()
 			m.options.Logger.Warn("the mirror will try again", "error", err)
-			m.failureCount.Add(1)
 			_ = sched.Sleep(ctx, m.scheduler, retryBackoff.DrawDelay(m.scheduler, failureCount))
 			failureCount++
 		}
 	}
 	return ctx.Err()
+}
+
+func (m *Mirror) recordFailure() {
+	m.failureCount.Add(1)
+	if m.failureTime = cmp.Or(m.failureTime, max(m.scheduler.Now(), 1)); m.isStalled() {
+		m.planned.releasePins()
+	}
+}
+
+// isStalled reports whether the worker has failed for longer than Hold, and so must let its snapshots expire.
+func (m *Mirror) isStalled() bool {
+	return m.failureTime != 0 && m.scheduler.Now()-m.failureTime > m.options.Hold
 }
 
 // isRetryable takes an error that follows failureCount others without any progress.

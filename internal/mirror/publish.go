@@ -141,6 +141,7 @@ func (p *publisher) publishStagedSnapshot(ctx context.Context, snapshot *protoco
 	update.State.Snapshots = slices.DeleteFunc(update.State.Snapshots, func(other *protocol.MirrorSnapshot) bool {
 		return other.SourceId == snapshot.SourceId
 	})
+	p.hasTreesPath = false // The next tree replaces this one, which only the snapshot needs.
 	return p.replaceState(ctx, nil, update)
 }
 
@@ -235,7 +236,7 @@ func (p *publisher) findContents(ctx context.Context, pairs []entryPair) (map[st
 				missing[0].path, p.getContentPath(missing[0]))
 		}
 		group := sched.NewGroup(p.scheduler, retryConcurrency)
-		for _, retried := range listTasks(missing) {
+		for _, retried := range bundleFamilies(groupByFamily(missing)) {
 			group.Go(func() error { return p.stageTask(ctx, p.state.Generation, retried, new(atomic.Int64)) })
 		}
 		if err := group.Wait(); err != nil {

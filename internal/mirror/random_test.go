@@ -207,6 +207,9 @@ func runRandomHistory(t *testing.T, f *fixture, seed uint64) {
 	if seed%4 >= 2 {
 		f.operationLimit = 12
 	}
+	if seed%3 > 0 {
+		f.partSize = leafSize
+	}
 	if seed%8 >= 4 {
 		f.source.setGrant(protocol.Grant_READ, "/")
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -285,5 +286,51 @@ func TestChangeOfAFileThatHasLeftTheGrantIsNotMissed(t *testing.T) {
 		f.source.createSnapshot(showPath, "patched")
 		f.source.renameEntry(scenePath, outsidePath)
 		f.runMirror()
+	})
+}
+
+func TestMirrorThatCannotPublishReleasesTheSource(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		const hold = time.Minute
+		f.putScene()
+		w := f.startWorker(Options{Follows: true, Hold: hold, BytesPerSecond: 10 << 10})
+		time.Sleep(10 * time.Second)
+		w.destinationLink.isCut.Store(true)
+		f.source.removeEntry(scenePath)
+		time.Sleep(2 * hold)
+		f.collectGarbageOfSource()
+		require.Zero(t, f.source.CountStoredBytes())
+		w.destinationLink.isCut.Store(false)
+		time.Sleep(time.Minute)
+		f.requireEqualSites()
+		require.Error(t, w.killProcess())
+	})
+}
+
+func TestDestinationsQuotaBoundsTheMirror(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		setQuota := func(limit uint64) {
+			_, err := catalogclient.Call(t.Context(), f.destination.newAdminCatalog(), protocol.SetQuota,
+				&protocol.Quota{Path: "/shows", LimitBytes: &limit})
+			require.NoError(t, err)
+		}
+		f.destination.changeSetting("retention=1h")
+		f.putScene()
+		for _, test := range []struct {
+			limit           uint64
+			expectedMessage string
+		}{{blockSize, "would stage"}, {sceneBlockCount*blockSize - 1, "would hold"}} {
+			setQuota(test.limit)
+			_, err := f.tryMirror(Options{})
+			require.ErrorIs(t, err, errcode.QuotaExceeded)
+			require.ErrorContains(t, err, test.expectedMessage)
+		}
+		setQuota(sceneBlockCount * blockSize)
+		require.Zero(t, f.runMirror())
+		// Each replaced version counts only what its patch has overwritten.
+		for index := range int64(10) {
+			f.source.patchFile(scenePath, index, []byte{0, 1})
+			f.runMirror()
+		}
 	})
 }

@@ -176,3 +176,30 @@ func TestWorkersDivideTheFamilies(t *testing.T) {
 		f.requireEqualSites()
 	})
 }
+
+func TestLargeFileIsDividedAndResumed(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		// Each part is a task.
+		const partCount, blocksPerPart = 4, 64 * 64
+		f.partSize = blocksPerPart * blockSize
+		f.source.update(func(transaction *cowstore.Transaction) error {
+			file, err := transaction.Create(t.Context(), scenePath)
+			for index := int64(0); index < partCount && err == nil; index++ {
+				_, err = file.WriteAt(clienttest.GenerateBlocks(byte(index), 256), index*f.partSize)
+			}
+			return err
+		})
+		f.source.copyFile(scenePath, showPath+"/clone")
+		f.source.patchFile(showPath+"/clone", 5, []byte("patch"))
+		partBytes, options := f.source.CountStoredBytes()/partCount, Options{BytesPerSecond: 100 << 10, BufferSize: 1 << 17}
+		workers := []*worker{f.startWorker(options), f.startWorker(options)}
+		time.Sleep(15 * time.Second)
+		for _, w := range workers {
+			require.Greater(t, w.GetStatistics().SentBytes, int64(partBytes))
+			require.Error(t, w.killProcess())
+		}
+		require.InEpsilon(t, 2*partBytes, f.runMirror(), 0.02)
+		f.collectGarbage()
+		f.requireEqualSites()
+	})
+}

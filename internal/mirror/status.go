@@ -3,7 +3,6 @@ package mirror
 import (
 	"cmp"
 	"context"
-	"math"
 	"sync/atomic"
 	"time"
 
@@ -127,9 +126,11 @@ func (m *Mirror) planPendingStep(ctx context.Context, state *protocol.MirrorStat
 func (s *step) countPendingBytes(ctx context.Context) (int64, error) {
 	var total atomic.Int64
 	group := sched.NewGroup(s.scheduler, measurementConcurrency)
-	for index := 0; index < len(s.tasks) && group.Err() == nil; index++ {
+	// A part counts with its whole.
+	tasks := bundleFamilies(s.families)
+	for index := 0; index < len(tasks) && group.Err() == nil; index++ {
 		group.Go(func() error {
-			transfers, _, err := s.prepareTransfers(ctx, s.tasks[index], math.MaxInt)
+			transfers, _, err := s.prepareTransfers(ctx, tasks[index], false)
 			for _, transfer := range transfers {
 				if err != nil {
 					break

@@ -20,8 +20,11 @@ type step struct {
 	// livePaths has the path in the target of each snapshot that has the target's revision, by its ID in the source.
 	livePaths map[uint64]string
 	contents  *contentSet
-	tasks     []task
-	pins      []*session.Pin
+	families  [][]*fileContent
+	// The tasks from independentTaskCount on wait for the others.
+	tasks                []task
+	independentTaskCount int
+	pins                 []*session.Pin
 }
 
 func (m *Mirror) newSourceReader(view *protocol.View) *treeReader {
@@ -49,16 +52,20 @@ func (m *Mirror) planStep(ctx context.Context, state *protocol.MirrorState) (*st
 	if err == nil {
 		err = s.planSnapshots(ctx, state)
 	}
+	if err == nil {
+		s.families = groupByFamily(slices.Collect(maps.Values(s.contents.byRoot)))
+		err = s.splitLargeFiles(ctx, s.families)
+	}
 	if err != nil {
 		s.releasePins()
 		return nil, err
 	}
-	s.tasks = listTasks(slices.Collect(maps.Values(s.contents.byRoot)))
+	s.tasks, s.independentTaskCount = listTasks(s.families)
 	return s, nil
 }
 
 func (s *step) pinSnapshot(id uint64) {
-	if id != 0 {
+	if id != 0 && !s.isStalled() {
 		s.pins = append(s.pins, s.source.session.PinVersion(&entry{Version: id}))
 	}
 }

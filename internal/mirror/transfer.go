@@ -39,29 +39,59 @@ type task struct {
 	size     int64
 }
 
-// listTasks divides the contents that the destination lacks, largest first. Equal arguments give equal tasks.
-func listTasks(contents []*fileContent) (tasks []task) {
+// groupByFamily returns the contents that the destination lacks, in an order that does not depend on theirs.
+func groupByFamily(contents []*fileContent) (families [][]*fileContent) {
 	byFamily := map[block.FamilyID][]*fileContent{}
 	for _, needed := range contents {
 		if needed.existingPath == "" {
 			byFamily[needed.root.Family] = append(byFamily[needed.root.Family], needed)
 		}
 	}
-	var families []task
 	for _, family := range slices.Sorted(maps.Keys(byFamily)) {
-		members := byFamily[family]
-		slices.SortFunc(members, func(a, b *fileContent) int {
+		families = append(families, slices.SortedFunc(slices.Values(byFamily[family]), func(a, b *fileContent) int {
 			return cmp.Or(cmp.Compare(a.root.Pointer.ID.Transaction, b.root.Pointer.ID.Transaction),
-				cmp.Compare(a.root.Size, b.root.Size))
-		})
-		families = append(families, task{[][]*fileContent{members}, estimateSize(members)})
+				cmp.Compare(a.root.Pointer.ID.Sequence, b.root.Pointer.ID.Sequence), cmp.Compare(a.root.Size, b.root.Size))
+		}))
 	}
-	slices.SortStableFunc(families, func(a, b task) int { return cmp.Compare(b.size, a.size) })
+	return families
+}
+
+// listTasks returns independentCount tasks for the parts and for the families without any, and then those for the
+// other families, which should wait for them.
+func listTasks(families [][]*fileContent) (tasks []task, independentCount int) {
+	var independent, dependent [][]*fileContent
 	for _, family := range families {
-		if last := len(tasks) - 1; last >= 0 && tasks[last].size+family.size <= maxTaskSize {
-			tasks[last] = task{append(tasks[last].families, family.families...), tasks[last].size + family.size}
+		if whole := findSplitContent(family); whole != nil {
+			independent = slices.AppendSeq(independent, slices.Chunk(whole.parts, 1))
+			dependent = append(dependent, family)
 		} else {
-			tasks = append(tasks, family)
+			independent = append(independent, family)
+		}
+	}
+	tasks = bundleFamilies(independent)
+	return append(tasks, bundleFamilies(dependent)...), len(tasks)
+}
+
+// findSplitContent returns the content that has parts, or nil.
+func findSplitContent(family []*fileContent) *fileContent {
+	if index := slices.IndexFunc(family, func(needed *fileContent) bool { return needed.parts != nil }); index >= 0 {
+		return family[index]
+	}
+	return nil
+}
+
+// bundleFamilies returns tasks, largest first.
+func bundleFamilies(families [][]*fileContent) (tasks []task) {
+	singles := make([]task, len(families))
+	for index, family := range families {
+		singles[index] = task{[][]*fileContent{family}, estimateSize(family)}
+	}
+	slices.SortStableFunc(singles, func(a, b task) int { return cmp.Compare(b.size, a.size) })
+	for _, single := range singles {
+		if last := len(tasks) - 1; last >= 0 && tasks[last].size+single.size <= maxTaskSize {
+			tasks[last] = task{append(tasks[last].families, single.families...), tasks[last].size + single.size}
+		} else {
+			tasks = append(tasks, single)
 		}
 	}
 	return tasks
@@ -73,6 +103,9 @@ func estimateSize(family []*fileContent) (size int64) {
 		if size += min(max(needed.root.Size, minContentSize), patchSize); needed.relatives == nil {
 			largestSize = max(largestSize, needed.root.Size)
 		}
+	}
+	if findSplitContent(family) != nil {
+		return size
 	}
 	return max(size, largestSize)
 }
@@ -100,8 +133,15 @@ type familyTransfer struct {
 // stageTask stores the task's contents in the staging directory, unless they are there. remainingBytes, which starts at
 // the task's size, follows its progress.
 func (s *step) stageTask(ctx context.Context, generation uint64, current task, remainingBytes *atomic.Int64) error {
+	for _, family := range current.families {
+		if family[0].isPart {
+			if err := s.createSeed(ctx, generation, family[0].root); err != nil {
+				return err
+			}
+		}
+	}
 	for {
-		transfers, isLast, err := s.prepareTransfers(ctx, current, maxOperationsPerStagingCommit)
+		transfers, isLast, err := s.prepareTransfers(ctx, current, true)
 		if err != nil || len(transfers) == 0 {
 			return err
 		}
@@ -113,9 +153,10 @@ func (s *step) stageTask(ctx context.Context, generation uint64, current task, r
 	}
 }
 
-// prepareTransfers returns the task's contents that are not staged, up to maxCount of each family.
+// prepareTransfers returns the task's contents that are not staged. With isForCommit, it returns only what the next
+// commit can take.
 func (s *step) prepareTransfers(
-	ctx context.Context, current task, maxCount int,
+	ctx context.Context, current task, isForCommit bool,
 ) (transfers []*familyTransfer, isLast bool, _ error) {
 	var paths []string
 	for _, family := range current.families {
@@ -124,8 +165,11 @@ func (s *step) prepareTransfers(
 			for _, relative := range needed.relatives {
 				paths = append(paths, relative.path)
 			}
+			for _, part := range needed.parts {
+				paths = append(paths, s.getContentPath(part))
+			}
 		}
-		for _, member := range s.contents.members[family[0].root.Family] {
+		for _, member := range s.listMembers(family) {
 			paths = append(paths, member.path)
 		}
 	}
@@ -133,17 +177,49 @@ func (s *step) prepareTransfers(
 	isLast = true
 	for _, family := range current.families {
 		var missing []*fileContent
-		members := slices.Clone(s.contents.members[family[0].root.Family])
+		members := s.listMembers(family)
 		for _, needed := range family {
 			if contentPath := s.getContentPath(needed); files[contentPath] != nil {
 				members = append(members, existingFile{contentPath, needed.root})
-			} else if isLast = len(missing) < maxCount; isLast {
+			} else {
 				missing = append(missing, needed)
 			}
 		}
-		transfers = append(transfers, groupContents(missing, members, files)...)
+		// The other versions share blocks with the parts only through the whole.
+		whole, missingCount := findSplitContent(missing), len(missing)
+		if isForCommit && whole != nil {
+			missing = []*fileContent{whole}
+		} else if isForCommit {
+			missing = missing[:min(len(missing), maxOperationsPerStagingCommit)]
+		}
+		isLast = isLast && len(missing) == missingCount
+		added := groupContents(missing, members, files)
+		if whole != nil {
+			added[0].groups[0].Subtrees = s.findStagedParts(whole, added[0].base, files)
+		}
+		transfers = append(transfers, added...)
 	}
 	return transfers, isLast, err
+}
+
+// listMembers returns a new slice of the files with which family's contents are compared if they have no relatives.
+func (s *step) listMembers(family []*fileContent) []existingFile {
+	id := family[0].root.Family
+	if family[0].isPart || findSplitContent(family) != nil {
+		return []existingFile{{path: s.getSeedPath(id)}}
+	}
+	return slices.Clone(s.contents.members[id])
+}
+
+// findStagedParts returns those in the family of base, which may be nil.
+func (s *step) findStagedParts(whole *fileContent, base *entry, files map[string]*entry) []familycopy.Reference {
+	var parts []familycopy.Reference
+	for _, part := range whole.parts {
+		if file := files[s.getContentPath(part)]; file != nil && file.Root.Family == base.GetRoot().GetFamily() {
+			parts = append(parts, familycopy.Reference{Destination: decodeRoot(file), Source: part.root})
+		}
+	}
+	return parts
 }
 
 // groupContents compares each content with its relatives, and those without any with all members. files has the

@@ -85,6 +85,7 @@ func (w *stepWorker) newClaimRequest(nextTask uint32) (_ *protocol.ClaimMirrorTa
 	request := &protocol.ClaimMirrorTasksRequest{
 		Path: w.options.Path, Phase: w.phase, Worker: w.workerID, TaskCount: uint32(len(w.tasks)),
 		RunningTasks: slices.Sorted(maps.Keys(w.running)), FinishedTasks: w.finished,
+		DependentTaskCount: uint32(len(w.tasks) - w.independentTaskCount),
 	}
 	w.finished = nil
 	var claimedBytes int64

@@ -106,7 +106,8 @@ func (e *editor) finishMirrorCommit() error {
 	if update == nil {
 		return nil
 	}
-	if err := e.changeMirroredSnapshots(update); err != nil {
+	e.usage.flushRows(e.tx)
+	if err := cmp.Or(checkStagingUsage(e.tx, update.Path), e.changeMirroredSnapshots(update)); err != nil {
 		return err
 	}
 	switch {
@@ -116,6 +117,25 @@ func (e *editor) finishMirrorCommit() error {
 	case update.State != nil:
 		if mirrors.Put(e.tx, newMirrorKey(update.Path), update.State); update.Generation == 0 {
 			return indexMirrors(e.tx)
+		}
+	}
+	return nil
+}
+
+// checkStagingUsage bounds a staging directory by the quotas of its mirror's path. It may have the contents of the tree
+// and of its snapshots, their parts, and the tree itself.
+func checkStagingUsage(reader state.Reader, root string) error {
+	const copyCount = 4
+	if quotaCount.Get(reader) == 0 {
+		return nil
+	}
+	names, _ := limits.SplitPath(root)
+	staged := measureQuotaUsage(reader, &protocol.Quota{Path: protocol.GetMirrorStagingPath(root)})
+	factor := addSaturated(copyCount, GetSettings(reader).RetainedQuotaFactor)
+	for quota := range scanCoveringQuotas(reader, names) {
+		if staged.getBytes()/factor > quota.GetLimitBytes() {
+			return errcode.QuotaExceeded.Errorf("the mirror of %q would stage %s bytes, over %d times the quota of %q",
+				root, staged.formatBytes(), factor, quota.Path)
 		}
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -99,7 +98,11 @@ func (p *mirrorPhase) grantTasks(
 	for p.firstUnfinished < len(p.isFinished) && p.isFinished[p.firstUnfinished] {
 		p.firstUnfinished++
 	}
-	for claim.NextTask = uint32(p.firstUnfinished); claim.NextTask < taskCount; claim.NextTask++ {
+	end := taskCount - min(request.DependentTaskCount, taskCount)
+	if uint32(p.firstUnfinished) >= end {
+		end = taskCount
+	}
+	for claim.NextTask = uint32(p.firstUnfinished); claim.NextTask < end; claim.NextTask++ {
 		if _, isOwned := p.owners[claim.NextTask]; isOwned || p.isFinished[claim.NextTask] {
 			continue
 		}
@@ -108,7 +111,7 @@ func (p *mirrorPhase) grantTasks(
 		}
 		p.owners[claim.NextTask], claim.Tasks = request.Worker, append(claim.Tasks, claim.NextTask)
 	}
-	if _, isOwned := p.owners[taskCount]; !isOwned && !slices.Contains(p.isFinished[p.firstUnfinished:], false) {
+	if _, isOwned := p.owners[taskCount]; !isOwned && p.firstUnfinished == len(p.isFinished) {
 		p.owners[taskCount], claim.IsCoordinator = request.Worker, true
 	}
 }

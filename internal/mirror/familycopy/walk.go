@@ -40,6 +40,8 @@ type Reference struct {
 type Group struct {
 	Roots      []tree.Root
 	References []Reference
+	// Subtrees are the copies of some nodes below Roots, each as the root of a file of several slots.
+	Subtrees []Reference
 }
 
 // Plan is what the destination lacks of some versions. Its memory is proportional to their number of new blocks.
@@ -115,6 +117,9 @@ func (c *Copier) PlanCopy(ctx context.Context, groups []Group) (*Plan, error) {
 func (p *Plan) addGroups(ctx context.Context, groups []Group) (positions []position, height int, _ error) {
 	var firstSlotReferences []Reference
 	for _, group := range groups {
+		for _, copied := range group.Subtrees {
+			p.copiedNodes[copied.Source.Pointer.ID] = copied.Destination.Pointer
+		}
 		var top position
 		for _, root := range group.Roots {
 			if root.BlockCount() <= 1 {

@@ -893,8 +893,10 @@ type ClaimMirrorTasksRequest struct {
 	// Those since the last response.
 	FinishedTasks  []uint32 `protobuf:"varint,6,rep,packed,name=finished_tasks,json=finishedTasks,proto3" json:"finished_tasks,omitempty"`
 	RequestedCount uint32   `protobuf:"varint,7,opt,name=requested_count,json=requestedCount,proto3" json:"requested_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// This many of the last tasks are granted only once the others are finished.
+	DependentTaskCount uint32 `protobuf:"varint,8,opt,name=dependent_task_count,json=dependentTaskCount,proto3" json:"dependent_task_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClaimMirrorTasksRequest) Reset() {
@@ -972,6 +974,13 @@ func (x *ClaimMirrorTasksRequest) GetFinishedTasks() []uint32 {
 func (x *ClaimMirrorTasksRequest) GetRequestedCount() uint32 {
 	if x != nil {
 		return x.RequestedCount
+	}
+	return 0
+}
+
+func (x *ClaimMirrorTasksRequest) GetDependentTaskCount() uint32 {
+	if x != nil {
+		return x.DependentTaskCount
 	}
 	return 0
 }
@@ -1133,7 +1142,7 @@ const file_internal_model_protocol_mirror_proto_rawDesc = "" +
 	"\achanges\x18\x01 \x03(\v2\x16.cowstore.MirrorChangeR\achanges\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\x04R\bposition\x12!\n" +
 	"\fend_position\x18\x03 \x01(\x04R\vendPosition\x12\x12\n" +
-	"\x04time\x18\x04 \x01(\x10R\x04time\"\xef\x01\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\"\xa1\x02\n" +
 	"\x17ClaimMirrorTasksRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05phase\x18\x02 \x01(\x04R\x05phase\x12\x16\n" +
@@ -1142,7 +1151,8 @@ const file_internal_model_protocol_mirror_proto_rawDesc = "" +
 	"task_count\x18\x04 \x01(\rR\ttaskCount\x12#\n" +
 	"\rrunning_tasks\x18\x05 \x03(\rR\frunningTasks\x12%\n" +
 	"\x0efinished_tasks\x18\x06 \x03(\rR\rfinishedTasks\x12'\n" +
-	"\x0frequested_count\x18\a \x01(\rR\x0erequestedCount\"\x9d\x01\n" +
+	"\x0frequested_count\x18\a \x01(\rR\x0erequestedCount\x120\n" +
+	"\x14dependent_task_count\x18\b \x01(\rR\x12dependentTaskCount\"\x9d\x01\n" +
 	"\vMirrorClaim\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\x04R\x05phase\x12\x1e\n" +
 	"\n" +

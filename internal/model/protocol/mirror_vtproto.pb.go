@@ -866,6 +866,11 @@ func (m *ClaimMirrorTasksRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DependentTaskCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DependentTaskCount))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RequestedCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestedCount))
 		i--
@@ -1381,6 +1386,9 @@ func (m *ClaimMirrorTasksRequest) SizeVT() (n int) {
 	}
 	if m.RequestedCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestedCount))
+	}
+	if m.DependentTaskCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DependentTaskCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3828,6 +3836,25 @@ func (m *ClaimMirrorTasksRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RequestedCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DependentTaskCount", wireType)
+			}
+			m.DependentTaskCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DependentTaskCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
