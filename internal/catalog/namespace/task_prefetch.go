@@ -8,44 +8,29 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 )
 
-// prefetchedBatchCount batches of tasks are loaded ahead. One goroutine cannot overtake the applier within a batch.
-const prefetchedBatchCount = 4
+// Each RunTasks command loads the rows of claimedBatchCount batches, and so gets ahead of the applier, by at most
+// maxLoadedBatchCount. The commands of one round load theirs in parallel.
+const (
+	claimedBatchCount   = 2
+	maxLoadedBatchCount = 128
+)
 
 // taskPrefetcher loads the rows of each change record's purge once.
 type taskPrefetcher struct {
 	mutex sync.Mutex
-	// loaded are the records that have been prefetched and not purged, oldest first.
-	loaded []loadedRecord
+	// claims cover the records that have been prefetched and not purged, oldest first.
+	claims []recordClaim
 }
 
-type loadedRecord struct {
-	position uint64
-	cost     int
+type recordClaim struct {
+	lastPosition uint64
+	cost         int
 }
 
 func (p *taskPrefetcher) prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
-	if !p.mutex.TryLock() {
-		return
-	}
-	defer p.mutex.Unlock()
-	if hasDueRecords := p.prefetchRecords(reader, prefetchedBatchCount*int(command.RowLimit)); !hasDueRecords {
-		prefetchPurgeQueue(reader, 2*int(command.RowLimit))
-	}
-}
-
-// prefetchRecords includes the records that the next epoch makes due. It reports whether the due ones may fill a batch.
-func (p *taskPrefetcher) prefetchRecords(reader state.Reader, maxCost int) (hasDueRecords bool) {
-	lastPosition := changeLogStart.Get(reader, nil).GetPosition()
-	p.loaded = slices.DeleteFunc(p.loaded, func(record loadedRecord) bool { return record.position <= lastPosition })
-	loadedCost := 0
-	for _, record := range p.loaded {
-		lastPosition, loadedCost = record.position, loadedCost+record.cost
-	}
-	limit, hasSnapshots := purgeBefore.Get(reader), snapshotSummary.Has(reader, nil)
-	for key, record := range changeTasks.Scan(reader, newRecordKey(lastPosition+1), nil) {
-		if loadedCost >= maxCost || record.Epoch > limit {
-			return record.Epoch < limit
-		}
+	records, hasDueRecords := p.claimRecords(reader, int(command.RowLimit))
+	hasSnapshots := snapshotSummary.Has(reader, nil)
+	for _, record := range records {
 		for _, version := range record.SupersededVersions {
 			if row := prefetchPurge(reader, version); hasSnapshots && row != nil {
 				heldVersions.Has(reader, state.NewKey(row.Inode))
@@ -54,10 +39,36 @@ func (p *taskPrefetcher) prefetchRecords(reader state.Reader, maxCost int) (hasD
 		for _, key := range record.DeletedEntries {
 			prefetchPurge(reader, trash.Get(reader, key).GetFile().GetVersion())
 		}
-		loaded := loadedRecord{decodePosition(key), measurePurgeCost(record)}
-		p.loaded, loadedCost = append(p.loaded, loaded), loadedCost+loaded.cost
 	}
-	return false
+	if !hasDueRecords {
+		prefetchPurgeQueue(reader, 2*int(command.RowLimit))
+	}
+}
+
+// claimRecords includes the records that the next epoch makes due. It reports whether the due ones may fill a batch.
+func (p *taskPrefetcher) claimRecords(
+	reader state.Reader, rowLimit int,
+) (records []*catalogpb.ChangeRecordTasks, hasDueRecords bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	claim, loadedCost := recordClaim{lastPosition: changeLogStart.Get(reader, nil).GetPosition()}, 0
+	p.claims = slices.DeleteFunc(p.claims, func(other recordClaim) bool { return other.lastPosition <= claim.lastPosition })
+	for _, other := range p.claims {
+		claim.lastPosition, loadedCost = other.lastPosition, loadedCost+other.cost
+	}
+	limit, maxCost := purgeBefore.Get(reader), min(claimedBatchCount*rowLimit, maxLoadedBatchCount*rowLimit-loadedCost)
+	for key, record := range changeTasks.Scan(reader, newRecordKey(claim.lastPosition+1), nil) {
+		if claim.cost >= maxCost || record.Epoch > limit {
+			hasDueRecords = record.Epoch < limit
+			break
+		}
+		records = append(records, record)
+		claim = recordClaim{decodePosition(key), claim.cost + measurePurgeCost(record)}
+	}
+	if len(records) > 0 {
+		p.claims = append(p.claims, claim)
+	}
+	return records, hasDueRecords
 }
 
 func prefetchPurgeQueue(reader state.Reader, remainingCount int) {
