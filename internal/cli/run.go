@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/node"
 	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
@@ -18,7 +19,10 @@ func newBlockServerCommand(app *application) *cobra.Command {
 }
 
 func newCatalogRunCommand(app *application) *cobra.Command {
-	return newRunCommand(app, config.LoadCatalog, node.RunCatalog)
+	return newRunCommand(app, config.LoadCatalog, func(ctx context.Context, replica config.Catalog) error {
+		state.UseHugePagesForHeap()
+		return node.RunCatalog(ctx, replica)
+	})
 }
 
 func newRunCommand[Config any](
