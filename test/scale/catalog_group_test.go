@@ -89,9 +89,10 @@ func (c *generatedCatalog) purgeDirectories() {
 		c.MustRun(c.b, "rm", "-r", "/"+formatDirectoryName(directoryCount-1-index))
 	}
 	waitUntil(c.b, func() bool {
-		// Each commit of the load causes the purge of one row.
-		loadRowCount := *commitRate * time.Since(startTime).Seconds()
-		return countRows()-startRowCount-loadRowCount >= float64(purgedDirectoryCount*c.files.filesPerDirectory)*0.99
+		// Each commit of the load causes the purge of one row, up to maxLag later.
+		const maxLag = 3 * time.Second
+		loadRowCount := *commitRate * (time.Since(startTime) - maxLag).Seconds()
+		return countRows()-startRowCount-loadRowCount >= float64(purgedDirectoryCount*c.files.filesPerDirectory)
 	})
 }
 

@@ -51,8 +51,9 @@ func (p *taskPrefetcher) claimRecords(
 ) (records []*catalogpb.ChangeRecordTasks, hasDueRecords bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	claim, loadedCost := recordClaim{lastPosition: changeLogStart.Get(reader, nil).GetPosition()}, 0
-	p.claims = slices.DeleteFunc(p.claims, func(other recordClaim) bool { return other.lastPosition <= claim.lastPosition })
+	purgedPosition := changeLogStart.Get(reader, nil).GetPosition()
+	p.claims = slices.DeleteFunc(p.claims, func(other recordClaim) bool { return other.lastPosition <= purgedPosition })
+	claim, loadedCost := recordClaim{lastPosition: purgedPosition}, 0
 	for _, other := range p.claims {
 		claim.lastPosition, loadedCost = other.lastPosition, loadedCost+other.cost
 	}

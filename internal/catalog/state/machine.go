@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -32,7 +33,12 @@ import (
 // The format version is the feature level. It covers the tables, the commands and the snapshot stream.
 const headerKey = "\x00"
 
-const lastLevel = len(pebble.Options{}.Levels) - 1
+const (
+	lastLevel = len(pebble.Options{}.Levels) - 1
+	// A file's size doubles with each level, from minFileSize to maxFileSize. Each takes a descriptor for point reads.
+	minFileSize = 8 << 20
+	maxFileSize = 32 << 20
+)
 
 // Options configure a Machine.
 type Options struct {
@@ -42,6 +48,10 @@ type Options struct {
 	Logger *slog.Logger
 	// CacheSize determines the sizes of the caches and the write buffers. 0 selects baseCacheSize.
 	CacheSize int64
+}
+
+func (o Options) computeBufferSize() int {
+	return int(min(max(min(o.CacheSize, baseCacheSize)/8, o.CacheSize/16), maxBufferSize))
 }
 
 // Machine is one replica's copy of the state.
@@ -122,9 +132,8 @@ func Open(options Options) (*Machine, error) {
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
-	bufferSize := min(max(min(options.CacheSize, baseCacheSize)/8, options.CacheSize/16), maxBufferSize)
 	machine.storage = &storage{
-		db: db, dbOptions: dbOptions, directory: options.Directory, bufferSize: int(bufferSize),
+		db: db, dbOptions: dbOptions, directory: options.Directory, bufferSize: options.computeBufferSize(),
 		cacheSize: int(options.CacheSize / 2),
 	}
 	machine.storage.start(compacted)
@@ -158,11 +167,16 @@ func newPebbleOptions(options Options) *pebble.Options {
 		MemTableSize:                uint64(min(options.CacheSize, baseCacheSize) / 64),
 		MemTableStopWritesThreshold: 32,
 		L0StopWritesThreshold:       100,
-		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		CompactionConcurrencyRange:  func() (int, int) { return 1, max(3, runtime.GOMAXPROCS(0)/4) },
+		// The base level holds several write buffers, which saves a large state one level.
+		LBaseMaxBytes: 4 * int64(options.computeBufferSize()),
 	}
 	dbOptions.Levels[0].FilterPolicy = filterPolicy
 	// Most reads that reach the last level find their row, and its filters would take the most memory.
 	dbOptions.Levels[lastLevel].FilterPolicy = pebble.NoFilterPolicy
+	for level := range dbOptions.TargetFileSizes {
+		dbOptions.TargetFileSizes[level] = min(int64(minFileSize)<<level, maxFileSize)
+	}
 	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
 	dbOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// A file has the rows of one table, so that compactions do not rewrite a table that only grows at its end.

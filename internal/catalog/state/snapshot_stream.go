@@ -45,8 +45,8 @@ func (w *streamWriter) writeRow(key []byte, content row) error {
 	record := appendRow(w.buffered.AvailableBuffer(), key, content.value)
 	if !content.exists {
 		binary.BigEndian.PutUint32(record[rowHeaderSize/2:], deletedValueLength)
-	} else if _, ok := verifyRow(key[1:], content.value); !ok {
-		return errcode.Corrupt.Errorf("write catalog snapshot: %w", damagedRowError{key[0]})
+	} else if err := verifyStreamedRow(key, content.value); err != nil {
+		return err
 	}
 	_, err := w.buffered.Write(record)
 	return err
@@ -65,10 +65,12 @@ func (w *streamWriter) finish(trailer []byte) (checksum []byte, err error) {
 
 func writeSnapshot(output io.Writer, snapshot *view) (checksum []byte, err error) {
 	writer := newStreamWriter(output, snapshotMagic, snapshot)
-	for key, value := range snapshot.scan(nil, keySpaceEnd) {
-		if err := writer.writeRow(key, row{value, true}); err != nil {
-			return nil, err
-		}
+	err = snapshot.encodeRows(func(rows []byte) error {
+		_, err := writer.buffered.Write(rows)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	return writer.finish(nil)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -15,7 +16,7 @@ import (
 const (
 	stagedFileSize = 32 << 20
 	// Encoding an sstable takes several times as long as receiving its rows.
-	stagerConcurrency = 4
+	minStagerCount, maxStagerCount = 4, 8
 )
 
 // stager writes ascending rows to sstables whose range tombstones together cover one range of keys.
@@ -33,7 +34,7 @@ type stager struct {
 func (m *Machine) newStager(directory string) *stager {
 	s := &stager{machine: m, directory: directory}
 	s.writers, s.failed = errgroup.WithContext(context.Background())
-	s.writers.SetLimit(stagerConcurrency)
+	s.writers.SetLimit(min(max(runtime.GOMAXPROCS(0), minStagerCount), maxStagerCount))
 	return s
 }
 
