@@ -49,3 +49,38 @@ A write of 16 MiB takes two seeks, and new segments and the index take more, so 
 for longer than a read may wait. Beside clients, repair gets what they leave, and at least a tenth of a disk's time.
 
 A cluster whose servers joined one at a time, seconds apart, gets its partitions by moves, which do not avoid shared stores. Existing partitions are not spread again.
+
+## The run of 66%
+
+It was no accident: three new runs gave 67%, 68% and 67%. The routes showed why. The first two partitions were created when three servers had registered, so both had the same members, and the loss of one left two
+disks to supply two whole partitions, and often part of a third. While servers register there is now one replica for each store, which is a single partition for the first three. Four runs then gave 82% to 83%.
+
+**Wrong guess:** that a source with three partitions was given too much, and should supply one block of four (fe4fec4d). With `-shared-partitions 3` both versions gave 83% to 84%, because a source that answers late already takes
+less. On 12 servers the rule cost three points.
+
+## Idle disks in a small cluster
+
+On 12 servers a disk had work for 9.6 s and the repair took 11 s. Each store had one step in flight, and waited for sources that were writing.
+
+| | 12 servers | 36 servers |
+| --- | --- | --- |
+| one step at a time | 79% to 82% (4 runs) | 78% to 81% (4) |
+| a third buffer for writes, on 18 TiB disks, where one step gave 77% to 83% | 79% to 83% (3) | |
+| **two steps at a time, of different partitions** (kept) | 83%, 86% | 78% to 79% (3) |
+| also two of the same partition | 85%, 86% | 78% to 82% (3) |
+
+The second step is withheld under an operator's limit, and while clients put over 100 blocks a second. Its first version took the rate of puts since the other step's end, saw none, and so never yielded; its test found that.
+
+36 servers are the worst size for this limit, which assumes that work divides evenly. 32 of the 35 disks each write one whole partition, and most also supply two halves, which is 6.5 s against the limit's 5.5.
+
+## Beside clients
+
+`-run BesideClients -servers 36 -replicas-per-store 8 -partition-mib 512 -disk-tib 18 -duration 12s -file-mib 128`, with one step at a time. Eight partitions on 35 disks are the studio's case, in which each destination decides.
+No request failed.
+
+| publishes/s | clients' share of the disks' time | repair, of the limit without clients | of the limit over the time that clients leave | publish; read p99, ms |
+| --- | --- | --- | --- | --- |
+| 14.5 | 22% | 80%, 75% | 102%, 96% | 330 to 428; 107 to 164 |
+| 31 | 50% | 49%, 58% | 97%, 116% | 779 to 805; 197 to 200 |
+
+It can exceed 100% because clients prefer other disks than those that are filling. With all 32 partitions on those disks and 22% for clients, partitions of 128 MiB gave 58%, or 74% of what clients leave.

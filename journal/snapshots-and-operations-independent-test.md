@@ -54,3 +54,24 @@ each difference and name no absent path. The scripts are not in the repository.
 - A time up to a minute in the future reads the present.
 
 Not tested: the mount and Samba, a million files, `reader_snapshot_limit`, maintenance of a whole rack, and `log --follow`.
+
+## A whole rack, and `top`
+
+A second model, which had written none of it, tried these on 5 replicas, 12 block servers and 4 proxies in four racks, under `studio` at 30 publishes/s. Each case ran once. No request failed or was wrong.
+
+| sent | got back |
+| --- | --- |
+| maintenance of the leader's rack, which has two replicas | leadership had moved when the command returned, after 0.9 s |
+| maintenance of a second rack | exit 4, with the replicas that the majority would lack |
+| the rack stopped for longer than `repair_delay`; then the leader too, and started again | nothing was copied, also by the next leader |
+| a server of another rack stopped | its blocks were copied, and the rest stayed postponed |
+| `top` with two users at 30 and 5 publishes/s; with the rack down | 388 and 45 requests/s in that order; 395 for the first |
+
+| fault | state |
+| --- | --- |
+| `status` advised removing the replicas and the proxy that were in maintenance, and those alerts displaced others | fixed |
+| Any node in maintenance silenced `CowstoreUnhealthy`, the only rule for critical alerts such as `commits_stalled` | fixed |
+| Without a leader's status, `top` counted only the replicas, and did not say so (found by reading) | it warns |
+| `df` printed "0.0 days" for minutes | fixed |
+| After an election, the capacity and the used bytes omit the servers that are down | left: only their heartbeats have those |
+| `top --by host` names addresses, and `lease ls` host names | left |

@@ -6,7 +6,7 @@
 ## Decision: attribute a sample of the stored blocks
 
 Block servers draw blocks in proportion to their lengths. A block's ID leads to its family, and a walk of that family's trees finds the most permanent version that uses it.
-The cost depends on the 8,192 samples and on the size of their families, and not on the size of the cluster. Nothing runs between requests. The method is in
+The cost depends on the 8,192 samples and on the size of their families, and not on the size of the cluster. The method is in
 [placement.md](../docs/internals/placement.md#space).
 
 | rejected | why |
@@ -51,3 +51,10 @@ Block servers, proxies and catalog replicas count by user and host only while a 
 - A version counts as retained until it is purged, even after it has expired.
 - `df PATH` samples the whole cluster, so a tree below about 1% of it drowns in the margin. `du --exclusive` is exact for those.
 - `df` is for administrators only.
+
+## A second, at any size
+
+The 1.4 s were a connection, a list of the servers and then a wait of 600 ms, one after the other on a saturated machine. The wait is now 500 ms from the command's start, at both ends. A large cluster's first request
+had nothing to show within that time, so the leader also estimates after each hour without a request. That is at most two minutes of node reads on 16 servers. A new leader still begins without a result.
+
+`scripts/time_operator_commands.sh` times the commands beside `studio`. On six shared cores at a load average of 60, with 16 servers of 3 stores, eight runs of `df` took 127 to 263 ms. With a rack down, one took 595 ms.
