@@ -36,6 +36,9 @@ func (r usageReport) String() string {
 	if r.ExclusiveUsage != nil {
 		text += fmt.Sprintf(", %s exclusive, %s retained",
 			units.FormatSize(r.ExclusiveBytes), units.FormatSize(r.RetainedBytes))
+		if r.SnapshotBytes > 0 {
+			text += fmt.Sprintf(", %s in snapshots", units.FormatSize(r.SnapshotBytes))
+		}
 	}
 	return text
 }
@@ -85,7 +88,7 @@ func newUsageCommand(app *application) *cobra.Command {
 	command.Flags().BoolVar(&meter.countsDistinctBytes, "distinct", false,
 		"also sum the stored bytes, counting each shared block once")
 	command.Flags().BoolVar(&meter.countsExclusiveBytes, "exclusive", false,
-		"also sum what deleting the path would free, and what its earlier and deleted versions hold")
+		"also sum what deleting the path would free, and what its earlier versions and snapshots hold")
 	command.Flags().BoolVar(&includesChildren, "children", false, "also report each entry of the directory")
 	return command
 }

@@ -25,7 +25,7 @@ import (
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
+		ListHeldVersions ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock ListChanges WatchChanges
 		CreateSnapshot RemoveSnapshot ScheduleSnapshots ListSnapshots ListSnapshotSchedules OpenView DiffTrees
 		GetMirror ReadMirrorEntries ListMirrorChanges ClaimMirrorTasks
 		ReadDirectories LoadDirectories RenewMountCache GetRestrictionMark CallLeader`,
@@ -39,7 +39,7 @@ var methodsByCallers = map[string]string{
 	"user admin unlisted":                                    `GetStatus ListProxies`,
 	"admin": `GetRevision ResolveAssignment SetSettings ListServers SetServerState ListStores AddStore SetStoreState
 		ListPins GetSpaceShares ConfigureVerification GetVerification GetClientLoad
-		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge ListHeldVersions
+		SetMaintenance GetRepairStatus ConfigureRepair ConfigureGC RunGC ListVersions Purge
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk RemoveProxy
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,

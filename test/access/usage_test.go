@@ -11,6 +11,7 @@ import (
 type usageReport struct {
 	ExclusiveBytes int           `json:"exclusive_bytes"`
 	RetainedBytes  int           `json:"retained_bytes"`
+	SnapshotBytes  int           `json:"snapshot_bytes"`
 	Children       []usageReport `json:"children"`
 }
 
@@ -43,4 +44,36 @@ func TestExclusiveUsageIsWhatADeletionFrees(t *testing.T) {
 	require.Equal(t, [2]int{4, 3}, report.countBlocks())
 	require.Contains(t, artist.runCommand(exitRefused, "du", "/show", "--exclusive").Stderr, "administrator")
 	artist.runCommand(exitRefused, "du", "/", "--exclusive")
+}
+
+func TestExclusiveUsageOmitsWhatSnapshotsKeep(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	cluster.MustRun(t, "config", "set", "retention=1h")
+	artist := addUser(t, cluster, "artist", "/show/shot")
+	artist.runCommand(0, "put", writeLocalFile(t, 1), "/show/shot/kept")
+	artist.runCommand(0, "put", writeLocalFile(t, 2), "/show/shot/replaced")
+	artist.runCommand(0, "put", writeLocalFile(t, 4), "/show/shot/deleted")
+	cluster.MustRun(t, "snapshot", "create", "/show", "daily")
+	artist.runCommand(0, "put", writeLocalFile(t, 8), "/show/shot/new")
+	artist.runCommand(0, "mv", "/show/shot/new", "/show/shot/replaced", "--force")
+	artist.runCommand(0, "rm", "/show/shot/deleted")
+	artist.runCommand(0, "put", writeLocalFile(t, 3), "/show/shot/later")
+	artist.runCommand(0, "rm", "/show/shot/later")
+	requireBlockCounts := func(expected [3]int) {
+		t.Helper()
+		var report usageReport
+		cluster.RunJSON(t, &report, "du", "/show/shot", "--exclusive", "--config", artist.configPath)
+		actual := [3]int{report.ExclusiveBytes / blockSize, report.RetainedBytes / blockSize, report.SnapshotBytes / blockSize}
+		require.Equal(t, expected, actual)
+	}
+	requireBlockCounts([3]int{8, 3, 7})
+	cluster.MustRun(t, "purge", "/show")
+	requireBlockCounts([3]int{8, 0, 7})
+	cluster.MustRun(t, "snapshot", "rm", "/show", "daily")
+	require.Eventually(t, func() bool {
+		var report usageReport
+		cluster.RunJSON(t, &report, "du", "/show/shot", "--exclusive")
+		return report.SnapshotBytes == 0 && report.ExclusiveBytes/blockSize == 9
+	}, clustertest.Timeout, clustertest.Timeout/1000)
 }

@@ -5,6 +5,8 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -28,9 +30,11 @@ type heldPosition struct {
 
 // heldListing fills one page of ListHeldVersions.
 type heldListing struct {
-	reader        state.Reader
-	search        *holderSearch
-	root          string
+	reader state.Reader
+	search *holderSearch
+	root   string
+	// hasRoots is false for a user, because a root is the capability to read its version.
+	hasRoots      bool
 	page          listPage
 	examinedCount int
 	// position is that of the row that is being examined, and the start of the next page once this one is full.
@@ -48,7 +52,11 @@ func (s *Service) listHeldVersions(ctx context.Context, request *protocol.ListRe
 		return nil, err
 	}
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
-		listing := &heldListing{reader: reader, search: newHolderSearch(reader), root: root}
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		if err := permissions.CheckTree(readLevel, root); err != nil {
+			return nil, err
+		}
+		listing := &heldListing{reader: reader, search: newHolderSearch(reader), root: root, hasRoots: permissions.IsAdmin()}
 		for stage, start := firstStage, start; stage < uint64(len(heldStages)) && listing.search != nil; stage++ {
 			if !heldStages[stage](listing, start) {
 				next := listing.position
@@ -223,16 +231,17 @@ func (l *heldListing) addIfHeld(version uint64, row *catalogpb.Version) bool {
 		heldVersions.Has(l.reader, newHeldVersionKey(row.Inode, version)) {
 		return true
 	}
-	for held := newHeldVersionRow(version, row, row.EndRevision); !l.search.isExcluded(held); {
-		if l.search.findHolder(held) != 0 {
-			return l.addVersion(version, row)
-		}
-	}
-	return true
+	return !l.search.holdsVersion(version, row, row.EndRevision) || l.addVersion(version, row)
 }
 
 // addVersion returns false if the page is full. row may be nil.
 func (l *heldListing) addVersion(version uint64, row *catalogpb.Version) bool {
-	return row == nil || !limits.ContainsPath(l.root, row.Path) || l.page.addFile(row.Path,
-		&protocol.FileInfo{Inode: row.Inode, Version: version, Root: getRoot(l.reader, row.Family, version)})
+	if row == nil || !limits.ContainsPath(l.root, row.Path) {
+		return true
+	}
+	root := &protocol.Root{Family: row.Family}
+	if l.hasRoots {
+		root = getRoot(l.reader, row.Family, version)
+	}
+	return l.page.addFile(row.Path, &protocol.FileInfo{Inode: row.Inode, Version: version, Root: root})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -18,12 +19,33 @@ func (s *Service) listTreeVersions(ctx context.Context, request *protocol.ListRe
 	if err != nil {
 		return nil, err
 	}
-	if err := s.options.Database.Read(ctx, func(reader state.Reader) error {
-		return access.LoadPermissions(reader, rpc.GetPeer(ctx)).CheckTree(readLevel, path)
-	}); err != nil {
-		return nil, err
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
+		walk := versionWalk{history: newPeerHistory(ctx, reader), search: newHolderSearch(reader)}
+		if err := walk.permissions.CheckTree(readLevel, path); err != nil {
+			return nil, err
+		}
+		return walk.readPage(request)
+	})
+}
+
+// holdsVersion reports whether a snapshot contains a version that was current until endRevision. s may be nil.
+func (s *holderSearch) holdsVersion(version uint64, row *catalogpb.Version, endRevision uint64) bool {
+	for held := newHeldVersionRow(version, row, endRevision); !s.isExcluded(held); {
+		if s.findHolder(held) != 0 {
+			return true
+		}
 	}
-	return s.ListVersions(ctx, request)
+	return false
+}
+
+// holdsVersionAtLastPath is holdsVersion for the snapshots that have a superseded version where its row says.
+func (s *holderSearch) holdsVersionAtLastPath(version uint64, row *catalogpb.Version) bool {
+	held := newHeldVersionRow(version, row, row.EndRevision)
+	if s.findHolder(held) != 0 {
+		return true
+	}
+	held.ExcludedRevision, held.SearchesReaders = row.EndRevision, true
+	return s.findHolder(held) != 0
 }
 
 func (s *Service) listFamilyVersions(
@@ -33,7 +55,7 @@ func (s *Service) listFamilyVersions(
 	start.Version, _ = binary.Uvarint(request.PageToken)
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
-		page, rowCount := &protocol.ListResponse{}, 0
+		page, rowCount, search := &protocol.ListResponse{}, 0, newHolderSearch(reader)
 		for root := range ScanVersions(reader, start) {
 			if root.Family != start.Family {
 				break
@@ -43,12 +65,14 @@ func (s *Service) listFamilyVersions(
 				break
 			}
 			row := versions.Get(reader, state.NewKey(root.Version))
-			if !isRowRetained(reader, row) || row.PurgeDeferred {
+			isRetained := isRowRetained(reader, row)
+			if row == nil || row.PurgeDeferred || !isRetained && !search.holdsVersion(root.Version, row, row.EndRevision) {
 				continue
 			}
 			// A root is the capability to read its version.
 			if isVersionForbidden(reader, permissions, root.Version) ||
-				row.Path != "" && !permissions.Allows(readLevel, row.Path) {
+				row.Path != "" && !permissions.Allows(readLevel, row.Path) ||
+				!isRetained && !readsTree(permissions, "/") && !search.holdsVersionAtLastPath(root.Version, row) {
 				return nil, errcode.PermissionDenied.Errorf(
 					"a file may share blocks with a version that you may not read, so an administrator has to measure it")
 			}

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -31,6 +32,8 @@ type versionWalk struct {
 	pathCount int
 	// observeFile, if set, is called for each file whose newest version is in the page.
 	observeFile func(*storedEntry)
+	// search, if set, sets the IsInSnapshot of each version.
+	search *holderSearch
 }
 
 func (w *versionWalk) readPage(request *protocol.ListRequest) (*protocol.ListResponse, error) {
@@ -140,6 +143,12 @@ func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion ui
 	for entry, file := range w.scanVersions(inodes, firstVersion) {
 		if file.Type != fileType {
 			continue
+		}
+		if w.search != nil {
+			row := versions.Get(w.reader, state.NewKey(file.Version))
+			deletion, _ := entry.findDeletion()
+			end := cmp.Or(row.EndRevision, deletion.GetDeletedRevision(), w.reader.Revision()+1)
+			file.IsInSnapshot = w.search.holdsVersion(file.Version, row, end)
 		}
 		if !w.page.addFile(limits.JoinPath(w.names), file) {
 			return encodeWalkToken(w.names, file.Version)

@@ -106,7 +106,9 @@ type FileInfo struct {
 	// Set by ListDirectory without includes_deleted, if the entry has any.
 	OmitsExtendedAttributes bool `protobuf:"varint,24,opt,name=omits_extended_attributes,json=omitsExtendedAttributes,proto3" json:"omits_extended_attributes,omitempty"`
 	// From feature level 3 on. Absent if neither the entry nor its directory had one at its creation.
-	Ownership     *Ownership `protobuf:"bytes,40,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	Ownership *Ownership `protobuf:"bytes,40,opt,name=ownership,proto3" json:"ownership,omitempty"`
+	// Only ListTreeVersions sets it: a snapshot contains this version.
+	IsInSnapshot  bool `protobuf:"varint,41,opt,name=is_in_snapshot,json=isInSnapshot,proto3" json:"is_in_snapshot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *FileInfo) GetOwnership() *Ownership {
 		return x.Ownership
 	}
 	return nil
+}
+
+func (x *FileInfo) GetIsInSnapshot() bool {
+	if x != nil {
+		return x.IsInSnapshot
+	}
+	return false
 }
 
 // Ownership holds the Unix IDs that a mount with --allow-other shows. The catalog does not enforce them.
@@ -1070,7 +1079,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xe8\x05\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x8e\x06\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -1094,7 +1103,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12%\n" +
 	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12:\n" +
 	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\x121\n" +
-	"\townership\x18( \x01(\v2\x13.cowstore.OwnershipR\townership\"b\n" +
+	"\townership\x18( \x01(\v2\x13.cowstore.OwnershipR\townership\x12$\n" +
+	"\x0eis_in_snapshot\x18) \x01(\bR\fisInSnapshot\"b\n" +
 	"\tOwnership\x12\x1c\n" +
 	"\auser_id\x18\x01 \x01(\rH\x00R\x06userId\x88\x01\x01\x12\x1e\n" +
 	"\bgroup_id\x18\x02 \x01(\rH\x01R\agroupId\x88\x01\x01B\n" +

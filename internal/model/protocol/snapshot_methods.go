@@ -10,8 +10,9 @@ var (
 	ScheduleSnapshots = rpc.NewMethod[ScheduleSnapshotsRequest, CommitResult](412, "ScheduleSnapshots", rpc.RoleUser)
 )
 
-// ListHeldVersions is ListVersions for the versions that only snapshots keep, each at its last path.
-var ListHeldVersions = rpc.NewMethod[ListRequest, ListResponse](417, "ListHeldVersions", rpc.RoleAdmin)
+// ListHeldVersions is ListVersions for the versions that only snapshots keep, each at its last path. The caller
+// must be able to read everything below the path. Unless it is an administrator, a root has only its family.
+var ListHeldVersions = rpc.NewMethod[ListRequest, ListResponse](417, "ListHeldVersions", rpc.RoleUser)
 
 // Methods that read the past, which every catalog replica serves.
 var (
