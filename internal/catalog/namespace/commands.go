@@ -62,6 +62,7 @@ func RegisterCommands(machine *state.Machine) {
 	relinkCommand.Register(machine, applyRelinkEntries)
 	indexChangesCommand.Register(machine, applyIndexChanges)
 	retireVersionsCommand.Register(machine, applyRetireVersions)
+	retireVersionsCommand.RegisterPrefetch(machine, prefetchRetirement)
 	registerSnapshotCommands(machine)
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -24,47 +25,42 @@ import (
 // purgeTotalsRetention is how long a run's totals are kept after its first page.
 const purgeTotalsRetention = 7 * 24 * time.Hour
 
+// retireConcurrency bounds the batches that precede a commit in the log (journal/purge-pipeline.md).
+const retireConcurrency = 3
+
 // Purge retires the versions of the files in one page of ListVersions, except for those that are live.
 func (s *Service) Purge(ctx context.Context, request *protocol.PurgeRequest) (*protocol.PurgeResponse, error) {
-	var items []*catalogpb.RetireVersions_Item
+	var runs itemRuns
 	var holders []uint64
 	page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		if err := state.GetLevel(reader).Require(feature.Level3, "purging a path"); err != nil {
 			return nil, err
 		}
 		walk := versionWalk{history: newPeerHistory(ctx, reader)}
-		walk.observeFile = func(entry *storedEntry) { items = append(items, listRetainedVersions(reader, entry)...) }
+		walk.observeFile = func(entry *storedEntry) { runs.addFile(listRetainedVersions(reader, entry)) }
 		page, err := walk.readPage(&protocol.ListRequest{Path: request.Path, PageToken: request.PageToken})
 		if errors.Is(err, errcode.NotFound) && purgeTotals.Has(reader, state.NewKey(request.Run)) {
 			return &protocol.ListResponse{}, nil // An earlier attempt has unlinked the deleted file.
 		}
-		holders = listVersionHolders(reader, items)
+		holders = listVersionHolders(reader, slices.Concat(runs...))
 		return page, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	var commands []*catalogpb.RetireVersions
-	for batch := range slices.Chunk(items, taskBatchRowCount) {
-		commands = append(commands, &catalogpb.RetireVersions{Items: batch, Holders: holders})
-		holders = nil
-	}
-	response, last := &protocol.PurgeResponse{}, &catalogpb.RetireVersions{}
+	response, last := &protocol.PurgeResponse{}, &catalogpb.RetireVersions{Run: request.Run}
 	if _, size := binary.Uvarint(page.NextPageToken); size > 0 {
 		// The token's version may be retired now, so the next page starts at the newest version of its path.
 		response.NextPageToken = append(binary.AppendUvarint(nil, 0), page.NextPageToken[size:]...)
 	} else {
 		last.PurgedPath = cleanPath(request.Path)
 	}
-	if last.PurgedPath != "" || len(commands) == 0 {
-		commands = append(commands, last)
+	if err := s.retireRuns(ctx, request.Run, runs, holders); err != nil {
+		return nil, err
 	}
-	var totals *catalogpb.PurgeTotals
-	for _, command := range commands {
-		command.Run = request.Run
-		if totals, err = retireVersionsCommand.Propose(ctx, s.options.Database, command); err != nil {
-			return nil, err
-		}
+	totals, err := retireVersionsCommand.Propose(ctx, s.options.Database, last)
+	if err != nil {
+		return nil, err
 	}
 	response.VersionCount, response.LogicalBytes = totals.VersionCount, totals.LogicalBytes
 	if len(response.NextPageToken) > 0 {
@@ -77,6 +73,55 @@ func (s *Service) Purge(ctx context.Context, request *protocol.PurgeRequest) (*p
 			}
 		}
 	})
+}
+
+// itemRuns has the versions of whole files in each element, so that its elements can be retired in any order.
+type itemRuns [][]*catalogpb.RetireVersions_Item
+
+func (r *itemRuns) addFile(items []*catalogpb.RetireVersions_Item) {
+	if last := len(*r) - 1; last >= 0 && len((*r)[last])+len(items) <= taskBatchRowCount {
+		(*r)[last] = append((*r)[last], items...)
+	} else if len(items) > 0 {
+		*r = append(*r, items)
+	}
+}
+
+// retireRuns records holders before it retires any version, which a repeated scan would not find.
+func (s *Service) retireRuns(ctx context.Context, run uint64, runs itemRuns, holders []uint64) error {
+	if len(holders) > 0 {
+		command := &catalogpb.RetireVersions{Run: run, Holders: holders}
+		if _, err := retireVersionsCommand.Propose(ctx, s.options.Database, command); err != nil {
+			return err
+		}
+	}
+	group := sched.NewGroup(s.options.Scheduler, retireConcurrency)
+	for _, items := range runs {
+		group.Go(func() error {
+			for batch := range slices.Chunk(items, taskBatchRowCount) {
+				command := &catalogpb.RetireVersions{Run: run, Items: batch}
+				if _, err := retireVersionsCommand.Propose(ctx, s.options.Database, command); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if group.Err() != nil {
+			break
+		}
+	}
+	return group.Wait()
+}
+
+// prefetchRetirement reads the rows of command's versions and deleted files.
+func prefetchRetirement(reader state.Reader, command *catalogpb.RetireVersions) {
+	for _, item := range command.Items {
+		if row := versions.Get(reader, state.NewKey(item.Version)); row != nil {
+			versionRoots.Has(reader, state.NewKey(row.Family, item.Version))
+			if row.SupersededEpoch == 0 && loadDeletedFile(reader, item) != nil {
+				locations.Has(reader, state.NewKey(row.Inode))
+			}
+		}
+	}
 }
 
 // listVersionHolders returns the sorted IDs of all snapshots that contain any of items.
@@ -174,10 +219,7 @@ func applyRetireVersions(tx *state.Tx, command *catalogpb.RetireVersions) (*cata
 // unlinkDeletedFile removes and returns the file that item names, or returns nil unless that is still deleted.
 func unlinkDeletedFile(writer *entryWriter, item *catalogpb.RetireVersions_Item) *protocol.FileInfo {
 	tx := writer.tx
-	file := trash.Get(tx, item.TrashKey).GetFile()
-	if len(item.EntryKey) > 0 {
-		file = entries.Get(tx, item.EntryKey)
-	}
+	file := loadDeletedFile(tx, item)
 	if file.GetVersion() != item.Version {
 		return nil
 	}
@@ -253,4 +295,12 @@ func (r earlyRefunds) lowerSums(tx *state.Tx) {
 			}
 		}
 	}
+}
+
+// loadDeletedFile returns the entry that item names, or nil.
+func loadDeletedFile(reader state.Reader, item *catalogpb.RetireVersions_Item) *protocol.FileInfo {
+	if len(item.EntryKey) > 0 {
+		return entries.Get(reader, item.EntryKey)
+	}
+	return trash.Get(reader, item.TrashKey).GetFile()
 }
