@@ -27,12 +27,15 @@ func BenchmarkLargeCommitBurst(b *testing.B) {
 	for index := range clients {
 		clients[index] = cluster.Dial(b, cowstore.WithTimeout(stepTimeout))
 	}
+	addClones := func(transaction *cowstore.Transaction, directory string, count int) (err error) {
+		for file := 0; file < count && err == nil; file++ {
+			err = transaction.Copy("/source", directory+"/"+formatFileName(uint64(file)))
+		}
+		return err
+	}
 	cloneFiles := func(client *cowstore.Client, directory string, count int) error {
-		_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) (err error) {
-			for file := 0; file < count && err == nil; file++ {
-				err = transaction.Copy("/source", directory+"/"+formatFileName(uint64(file)))
-			}
-			return err
+		_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) error {
+			return addClones(transaction, directory, count)
 		})
 		return err
 	}
@@ -57,10 +60,21 @@ func BenchmarkLargeCommitBurst(b *testing.B) {
 			time.Sleep(time.Until(nextTime))
 		}
 	})
+	// Building all transactions at once would take this machine's cores from the measured load.
+	var transactions []*cowstore.Transaction
+	for index, client := range clients[clientCount:] {
+		transaction, err := client.Begin(b.Context())
+		require.NoError(b, err)
+		require.NoError(b, addClones(transaction, fmt.Sprint("/large/", index), fileCount))
+		transactions = append(transactions, transaction)
+	}
 	measureLatency(b, "burst", workload, func() {
 		var group errgroup.Group
-		for index, client := range clients[clientCount:] {
-			group.Go(func() error { return cloneFiles(client, fmt.Sprint("/large/", index), fileCount) })
+		for _, transaction := range transactions {
+			group.Go(func() error {
+				_, err := transaction.Commit(b.Context())
+				return err
+			})
 		}
 		require.NoError(b, group.Wait())
 	})

@@ -271,7 +271,7 @@ func (m *historyMachine) requireEqualFeed(
 	t *rapid.T, ctx context.Context, root string, after uint64, expected []*protocol.Change,
 ) {
 	keys := query(m.client.fixture, func(reader state.Reader) *protocol.ChangeKeys {
-		return readChangeKeys(reader, after)
+		return m.client.readChangeKeys(reader, after)
 	})
 	hasKey := func(key uint32) bool { return slices.Contains(keys.Keys, key) }
 	require.True(t, len(expected) == 0 || slices.ContainsFunc(protocol.ListFeedKeys(root), hasKey))

@@ -63,6 +63,7 @@ type Service struct {
 	counters counters
 	origins  originCache
 	subtrees *subtreeCache
+	logTail  logTail
 	// cloneRuns maps a cloneKey to its *cloneRun.
 	cloneRuns     sync.Map
 	abandoned     *abandonedTransactions

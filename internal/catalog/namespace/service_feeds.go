@@ -30,21 +30,21 @@ func (s *Service) ListChangeKeys(
 		if err := checkPosition(reader, after); err != nil {
 			return nil, err
 		}
-		return readChangeKeys(reader, after), nil
+		return s.readChangeKeys(reader, after), nil
 	})
 }
 
 // readChangeKeys covers at most one page of changes.
-func readChangeKeys(reader state.Reader, after uint64) *protocol.ChangeKeys {
+func (s *Service) readChangeKeys(reader state.Reader, after uint64) *protocol.ChangeKeys {
 	result := &protocol.ChangeKeys{Position: protocol.GetRevisionEnd(reader.Revision())}
 	var changeCount, textSize int
-	for position, changes := range scanRecords(reader, after, result.Position) {
-		for _, change := range changes {
-			result.Keys = slices.AppendSeq(result.Keys, protocol.ScanChangeKeys(change))
+	for record := range s.logTail.scanRecords(reader, after, result.Position) {
+		for _, keys := range record.keys {
+			result.Keys = append(result.Keys, keys...)
 		}
-		changeCount, textSize = changeCount+max(len(changes), 1), textSize+measureText(changes)
+		changeCount, textSize = changeCount+max(len(record.changes), 1), textSize+measureText(record.changes)
 		if changeCount >= pageEntryCount || textSize >= pageTextSize {
-			result.Position = position
+			result.Position, result.HasMore = record.position, true
 			break
 		}
 	}
@@ -66,7 +66,7 @@ func (s *Service) ReadChangeFeeds(
 		if err := checkPosition(reader, request.AfterPosition); err != nil {
 			return err
 		}
-		response, err = readChangeFeeds(reader, request)
+		response, err = s.readChangeFeeds(reader, request)
 		return err
 	}
 	if err = s.options.Database.ReadLocal(read); !isApplied {
@@ -81,17 +81,25 @@ type feedChange struct {
 	isFirst bool
 }
 
-func readChangeFeeds(
+func (s *Service) readChangeFeeds(
 	reader state.Reader, request *protocol.ReadChangeFeedsRequest,
 ) (*protocol.ReadChangeFeedsResponse, error) {
 	var stored []feedChange
+	// Most changes concern none of the feeds, which are those of one proxy.
 	storedIndexesByKey := map[uint32][]int{}
-	for position, changes := range scanRecords(reader, request.AfterPosition, request.EndPosition) {
-		for index, change := range changes {
-			for key := range protocol.ScanChangeKeys(change) {
-				storedIndexesByKey[key] = append(storedIndexesByKey[key], len(stored))
+	for _, feed := range request.Feeds {
+		for _, key := range protocol.ListFeedKeys(cleanPath(feed.Path)) {
+			storedIndexesByKey[key] = nil
+		}
+	}
+	for record := range s.logTail.scanRecords(reader, request.AfterPosition, request.EndPosition) {
+		for index, change := range record.changes {
+			for _, key := range record.keys[index] {
+				if indexes, isFollowed := storedIndexesByKey[key]; isFollowed {
+					storedIndexesByKey[key] = append(indexes, len(stored))
+				}
 			}
-			stored = append(stored, feedChange{change, isFirstOfCommit(position, index)})
+			stored = append(stored, feedChange{change, isFirstOfCommit(record.position, index)})
 		}
 		if err := limits.Check("number of changes in the range", len(stored), maxExaminedChangeCount); err != nil {
 			return nil, err

@@ -444,7 +444,9 @@ type ChangeKeys struct {
 	// The end of the range.
 	Position uint64 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
 	// The sorted results of ScanChangeKeys for the range's changes.
-	Keys          []uint32 `protobuf:"fixed32,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	Keys []uint32 `protobuf:"fixed32,2,rep,packed,name=keys,proto3" json:"keys,omitempty"`
+	// The range has ended because it is full.
+	HasMore       bool `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *ChangeKeys) GetKeys() []uint32 {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *ChangeKeys) GetHasMore() bool {
+	if x != nil {
+		return x.HasMore
+	}
+	return false
 }
 
 // ChangeFeed is the change log of one path, as one user sees it.
@@ -778,11 +787,12 @@ const file_internal_model_protocol_changes_proto_rawDesc = "" +
 	"\fend_position\x18\x03 \x01(\x04R\vendPosition\"V\n" +
 	"\x15ListChangeKeysRequest\x12*\n" +
 	"\x0eafter_position\x18\x01 \x01(\x04H\x00R\rafterPosition\x88\x01\x01B\x11\n" +
-	"\x0f_after_position\"<\n" +
+	"\x0f_after_position\"W\n" +
 	"\n" +
 	"ChangeKeys\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\aR\x04keys\"m\n" +
+	"\x04keys\x18\x02 \x03(\aR\x04keys\x12\x19\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"m\n" +
 	"\n" +
 	"ChangeFeed\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x12\n" +

@@ -157,7 +157,8 @@ func (h *Hub) Run(ctx context.Context) {
 		nextSweepTime, sweptPosition := h.scheduler.Now()+sweepInterval, uint64(0)
 		for hasFeeds := true; hasFeeds && ctx.Err() == nil; {
 			startTime := h.scheduler.Now()
-			if err := h.runRound(ctx); err != nil && ctx.Err() == nil {
+			hasMore, err := h.runRound(ctx)
+			if err != nil && ctx.Err() == nil {
 				h.logger.Debug("follow the change log", "error", err)
 				h.restartAfterRefusal(err)
 			}
@@ -165,20 +166,22 @@ func (h *Hub) Run(ctx context.Context) {
 				hasFeeds = h.sweepFeeds(sweptPosition)
 				nextSweepTime, sweptPosition = startTime+sweepInterval, h.position
 			}
-			_ = sched.Sleep(ctx, h.scheduler, startTime+roundInterval-h.scheduler.Now()) // The loop tests ctx.
+			if !hasMore {
+				_ = sched.Sleep(ctx, h.scheduler, startTime+roundInterval-h.scheduler.Now()) // The loop tests ctx.
+			}
 		}
 	}
 }
 
 // runRound changes no feed if it fails. Only Run's goroutine writes isFollowing and the positions.
-func (h *Hub) runRound(ctx context.Context) error {
+func (h *Hub) runRound(ctx context.Context) (hasMore bool, _ error) {
 	request := &protocol.ListChangeKeysRequest{}
 	if h.isFollowing {
 		request.AfterPosition = new(h.position)
 	}
 	keys, err := h.source.ListChangeKeys(ctx, request)
 	if err != nil {
-		return err
+		return false, err
 	}
 	selected := h.selectFeeds(keys)
 	var updates []feedUpdate
@@ -189,14 +192,14 @@ func (h *Hub) runRound(ctx context.Context) error {
 		}
 		response, err := h.source.ReadChangeFeeds(ctx, request)
 		if err != nil {
-			return err
+			return false, err
 		}
 		for index, page := range response.Pages {
 			updates = append(updates, feedUpdate{feed: batch[index], page: page, changes: response.Changes})
 		}
 	}
 	h.finishRound(keys.Position, updates)
-	return nil
+	return keys.HasMore, nil
 }
 
 // selectFeeds returns the feeds that have one of keys.
