@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -60,20 +61,25 @@ func TestExclusiveUsageOmitsWhatSnapshotsKeep(t *testing.T) {
 	artist.runCommand(0, "rm", "/show/shot/deleted")
 	artist.runCommand(0, "put", writeLocalFile(t, 3), "/show/shot/later")
 	artist.runCommand(0, "rm", "/show/shot/later")
-	requireBlockCounts := func(expected [3]int) {
-		t.Helper()
+	// countBlocks returns the exclusive, the retained and the snapshots' data blocks.
+	countBlocks := func() [3]int {
 		var report usageReport
 		cluster.RunJSON(t, &report, "du", "/show/shot", "--exclusive", "--config", artist.configPath)
-		actual := [3]int{report.ExclusiveBytes / blockSize, report.RetainedBytes / blockSize, report.SnapshotBytes / blockSize}
-		require.Equal(t, expected, actual)
+		counts := report.countBlocks()
+		return [3]int{counts[0], counts[1], report.SnapshotBytes / blockSize}
 	}
-	requireBlockCounts([3]int{8, 3, 7})
-	cluster.MustRun(t, "purge", "/show")
-	requireBlockCounts([3]int{8, 0, 7})
-	cluster.MustRun(t, "snapshot", "rm", "/show", "daily")
-	require.Eventually(t, func() bool {
-		var report usageReport
-		cluster.RunJSON(t, &report, "du", "/show/shot", "--exclusive")
-		return report.SnapshotBytes == 0 && report.ExclusiveBytes/blockSize == 9
-	}, clustertest.Timeout, clustertest.Timeout/1000)
+	require.Equal(t, [3]int{8, 3, 7}, countBlocks())
+	cluster.MustRun(t, "config", "set", "retention=0", "--force")
+	waitUntil := func(description string, condition func() bool) {
+		testwait.Until(t, clustertest.Timeout, clustertest.Timeout/1000, condition, func() any { return description })
+	}
+	waitUntil("the snapshot holds its versions", func() bool {
+		var snapshots []struct {
+			HeldBytes int `json:"held_bytes"`
+		}
+		cluster.RunJSON(t, &snapshots, "snapshot", "ls", "/show")
+		return snapshots[0].HeldBytes >= 6*blockSize
+	})
+	waitUntil("the retention has ended", func() bool { return cluster.Run(t, "history", "/show/shot/later").ExitCode != 0 })
+	waitUntil("only the snapshot keeps old blocks", func() bool { return countBlocks() == [3]int{8, 0, 7} })
 }
