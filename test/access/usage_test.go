@@ -80,6 +80,14 @@ func TestExclusiveUsageOmitsWhatSnapshotsKeep(t *testing.T) {
 		cluster.RunJSON(t, &snapshots, "snapshot", "ls", "/show")
 		return snapshots[0].HeldBytes >= 6*blockSize
 	})
-	waitUntil("the retention has ended", func() bool { return cluster.Run(t, "history", "/show/shot/later").ExitCode != 0 })
+	waitUntil("the retention has ended", func() bool {
+		return cluster.Run(t, "history", "/show/shot/later").ExitCode != 0
+	})
 	waitUntil("only the snapshot keeps old blocks", func() bool { return countBlocks() == [3]int{8, 0, 7} })
+
+	// The snapshot now has those versions at paths that the artist may not read.
+	cluster.MustRun(t, "mv", "/show", "/secret")
+	cluster.MustRun(t, "mkdir", "/show")
+	cluster.MustRun(t, "mv", "/secret/shot", "/show/shot")
+	require.Contains(t, artist.runCommand(exitRefused, "du", "/show/shot", "--exclusive").Stderr, "administrator")
 }

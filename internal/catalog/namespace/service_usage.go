@@ -38,14 +38,17 @@ func (s *holderSearch) holdsVersion(version uint64, row *catalogpb.Version, endR
 	return false
 }
 
-// holdsVersionAtLastPath is holdsVersion for the snapshots that have a superseded version where its row says.
+// holdsVersionAtLastPath reports whether a snapshot has a version that has ended at row.Path, as grants see it.
 func (s *holderSearch) holdsVersionAtLastPath(version uint64, row *catalogpb.Version) bool {
-	held := newHeldVersionRow(version, row, row.EndRevision)
-	if s.findHolder(held) != 0 {
-		return true
+	for _, searchesReaders := range []bool{false, true} {
+		held := newHeldVersionRow(version, row, row.EndRevision)
+		held.SearchesReaders = searchesReaders
+		holder := snapshots.Get(s.reader, state.NewKey(s.findHolder(held)))
+		if holder != nil && holder.Path == findSnapshotPath(s.reader, holder.Directory) {
+			return true
+		}
 	}
-	held.ExcludedRevision, held.SearchesReaders = row.EndRevision, true
-	return s.findHolder(held) != 0
+	return false
 }
 
 func (s *Service) listFamilyVersions(
@@ -70,9 +73,13 @@ func (s *Service) listFamilyVersions(
 				continue
 			}
 			// A root is the capability to read its version.
-			if isVersionForbidden(reader, permissions, root.Version) ||
-				row.Path != "" && !permissions.Allows(readLevel, row.Path) ||
-				!isRetained && !readsTree(permissions, "/") && !search.holdsVersionAtLastPath(root.Version, row) {
+			isReadable := row.Path == "" || permissions.Allows(readLevel, row.Path)
+			if isRetained {
+				isReadable = isReadable && !isVersionForbidden(reader, permissions, root.Version)
+			} else if !readsTree(permissions, "/") {
+				isReadable = isReadable && row.Path != "" && search.holdsVersionAtLastPath(root.Version, row)
+			}
+			if !isReadable {
 				return nil, errcode.PermissionDenied.Errorf(
 					"a file may share blocks with a version that you may not read, so an administrator has to measure it")
 			}
