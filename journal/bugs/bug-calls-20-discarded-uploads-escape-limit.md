@@ -11,3 +11,6 @@ before each commit took 56 of 64 MiB; with aborts, the limit applied at 28 (A14)
 escape. Only a mark can tell the server which blocks a commit has kept.
 
 **Test.** `test/bugs/testdata/access/discarded_uploads_escape_limit.sh`
+
+**Considered again, and not coded.** A server could count what a committed transaction has stored beyond the sizes of the files that it wrote. The catalog drops a commit's result once the client has it, so that
+needs a new row for each commit, on the main job's path. Each server also sees only its share of the upload, so the bound would bind only in small clusters.

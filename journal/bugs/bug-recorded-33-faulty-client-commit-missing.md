@@ -18,3 +18,6 @@ or the wait for the verification of a large new file. The bug needs a faulty cli
 
 **Considered again at feature level 3, and not coded.** Stores could sign receipts, so that the catalog reads nothing. A receipt for the root proves only the root. To cover the tree, a store would have to accept a node only with
 the receipts of its new children, so a publish would write its levels one after another: a round trip for each, on the main job's path. A proxy cannot vouch for a tree either, since large and direct puts bypass it.
+
+**Two ways to limit the harm, neither coded.** The collector cannot treat a node that no replica has as a leaf: a server that returns may bring it back, and its children would be gone. It could free the family's *later* garbage,
+because a version references only blocks of transactions that closed no later than its commit (R6). But a tombstone would then have a gap for each skipped family, which changes R10, R11 and the stores' format.

@@ -9,8 +9,11 @@ The oracle reported no loss.
 stopped the catalog for most of the run: after 26 h 20 min, the epochs summed to 2 h 53 min. No cycle had been released and the oldest garbage was
 over 24 hours old, but the alert's threshold is 9 hours of epochs. A new cycle had been marked, and was in its `grace_period` of 1 hour.
 
-**Not attempted.** Epochs must not count an outage, or it would expire leases. So the alert needs a stored wall-clock time of the last release, which changes
-the effect of a log entry and needs a new feature level. The oracle is unchanged.
+**Narrowed.** Epochs must not count an outage, or it would expire leases. From feature level 3 on, a cycle therefore stores the leader's time. Once the newest released complete cycle is 24 hours old by the calendar,
+`gc_stalled` is raised as a warning, and the next cycle defers nothing (`TestCatalogOutageOfADayRaisesAnAlertAndEndsTheDeferrals`).
+
+The warning leaves the cluster healthy, so the oracle, which is unchanged, would still fail those seeds. A critical alert would make every cluster that was off for a weekend, or whose clock has stepped, unhealthy for
+up to `cycle_interval` and `grace_period`, with or without garbage, and no operator could shorten the second.
 
 It showed in one run on real processes: with `grace_period=18s` and `cycle_interval=2s`, a new cluster whose catalog was stopped for 62 s was then healthy
 with no completed cycle. There is no script, because the outage must exceed the alert's minimum threshold of 1 minute, and a script has 30 s.

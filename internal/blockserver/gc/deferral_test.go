@@ -95,3 +95,24 @@ func TestCycleThatIsDueAtAReleaseDoesNotRepeatItsMark(t *testing.T) {
 		}
 	})
 }
+
+func TestCatalogOutageOfADayRaisesAnAlertAndEndsTheDeferrals(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		cluster.PurgeFiles(patched)
+		waitForPeriodicCycles(cluster, 1)
+		require.Empty(t, cluster.ListAlerts())
+		cluster.StopLeader()
+		for _, server := range cluster.Servers {
+			server.Stop()
+		}
+		time.Sleep(24 * time.Hour)
+		cluster.StartLeader()
+		for _, server := range cluster.Servers {
+			server.Start()
+		}
+		requireAlert(t, cluster, "gc_stalled", "deleted in the last 1d.* may still take space")
+		waitForPeriodicCycles(cluster, 1)
+		cluster.RequireBlocks(original)
+		require.Empty(t, cluster.ListAlerts())
+	})
+}

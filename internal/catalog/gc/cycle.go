@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -53,7 +54,8 @@ func beginCycle(tx *state.Tx, control *gcpb.Control, request *gcpb.BeginCycle) e
 		DryRun:     control.Request.GetDryRun(),
 	}
 	if state.GetLevel(tx) >= feature.Level3 {
-		cycle.LastVersion = namespace.GetLastVersion(tx)
+		cycle.LastVersion, cycle.BeginTime = namespace.GetLastVersion(tx), request.Time
+		control.CompleteTime = cmp.Or(control.CompleteTime, request.Time)
 		if cycle.MayDefer = !request.IsSpaceLow && mayDeferMarks(tx, control, cycle); !cycle.MayDefer {
 			endDeferrals(tx, control)
 		}
@@ -186,6 +188,9 @@ func releaseCycles(tx *state.Tx, control *gcpb.Control, _ *protocol.Empty) error
 		control.ReleasedCycle = number
 		control.ReleaseEpoch = namespace.GetEpoch(tx)
 		control.CompletedCycles++
+		if !cycle.MayDefer {
+			control.CompleteTime = cmp.Or(cycle.BeginTime, control.CompleteTime)
+		}
 	}
 	trimCycles(tx, control)
 	return nil

@@ -3,6 +3,7 @@ package gc
 import (
 	"cmp"
 	"iter"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -20,6 +21,8 @@ const (
 	maxDeferringCycles = 5
 	// maxDeferredFamilies bounds the rows that one BeginCycle or PlanCycle writes.
 	maxDeferredFamilies = 20_000
+	// maxCompleteAge is the deadline of deleted space. No cycle defers once the last complete one is that old.
+	maxCompleteAge = 24 * time.Hour
 	// No cycle defers once the stores have grown by 1/maxGrowthDivisor of their free space since the last complete one.
 	maxGrowthDivisor = 8
 )
@@ -54,7 +57,14 @@ func (g *spaceGrowth) isSpaceLow(space Space, completeCycle uint64) bool {
 // mayDeferMarks is false for a cycle that was requested, and if a later cycle would free the space too late.
 func mayDeferMarks(reader state.Reader, control *gcpb.Control, cycle *gcpb.Cycle) bool {
 	spareCount := min(namespace.GetSettings(reader).CountSpareCycles(), maxDeferringCycles)
-	return control.Request == nil && cycle.SinceCycle != 0 && cycle.Id.Number <= control.CompleteCycle+spareCount
+	return control.Request == nil && cycle.SinceCycle != 0 && cycle.Id.Number <= control.CompleteCycle+spareCount &&
+		measureCompleteAge(control, cycle.BeginTime) < maxCompleteAge
+}
+
+// measureCompleteAge returns the calendar time from control.CompleteTime to now, or 0. Unlike an age in epochs, it
+// includes the outages of the catalog.
+func measureCompleteAge(control *gcpb.Control, now int64) time.Duration {
+	return time.Duration(now - cmp.Or(control.CompleteTime, now))
 }
 
 // endDeferrals makes the next cycle a complete one. As its dirty rows, the deferred families are also marked by each

@@ -130,13 +130,15 @@ func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 		s.options.Scheduler.Now() < s.registry.Load().sweepDeadline {
 		return nil
 	}
-	isSpaceLow := state.GetLevel(reader) >= feature.Level3 &&
-		s.registry.Load().growth.isSpaceLow(s.options.MeasureSpace(reader), control.CompleteCycle)
-	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
+	command := &gcpb.BeginCycle{
 		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
 		OldestSweptCycle: oldestSweptCycle,
-		IsSpaceLow:       isSpaceLow,
-	})
+	}
+	if state.GetLevel(reader) >= feature.Level3 {
+		command.IsSpaceLow = s.registry.Load().growth.isSpaceLow(s.options.MeasureSpace(reader), control.CompleteCycle)
+		command.Time = s.options.Scheduler.WallTime().UnixNano()
+	}
+	_, err := beginCycleCommand.Propose(ctx, s.options.Database, command)
 	return err
 }
 

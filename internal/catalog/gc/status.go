@@ -130,6 +130,12 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		}
 		alert.Message = fmt.Sprintf("%d block servers have swept no garbage of the last %s (%s)", len(names),
 			units.FormatDuration(age.Truncate(time.Second)), strings.Join(names[:min(len(names), maxListedItems)], ", "))
+	} else if age := measureCompleteAge(getControl(reader), s.options.Scheduler.WallTime().UnixNano()); age >
+		max(maxCompleteAge, maxAge) {
+		// The cause is an outage or a step of the clock, and the next cycle ends this without an operator.
+		alert.Critical = false
+		alert.Message = fmt.Sprintf("by the leader's clock, data that was deleted in the last %s may still take space",
+			units.FormatDuration(age.Truncate(time.Minute)))
 	} else {
 		return
 	}

@@ -47,8 +47,10 @@ type Control struct {
 	// The newest cycle that deferred nothing, and the families whose marks have been deferred since (feature level 3).
 	CompleteCycle       uint64 `protobuf:"varint,15,opt,name=complete_cycle,json=completeCycle,proto3" json:"complete_cycle,omitempty"`
 	DeferredFamilyCount uint64 `protobuf:"varint,16,opt,name=deferred_family_count,json=deferredFamilyCount,proto3" json:"deferred_family_count,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The begin_time of the newest released cycle that deferred nothing, or before that of the first one that has one.
+	CompleteTime  int64 `protobuf:"fixed64,17,opt,name=complete_time,json=completeTime,proto3" json:"complete_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
@@ -193,6 +195,13 @@ func (x *Control) GetDeferredFamilyCount() uint64 {
 	return 0
 }
 
+func (x *Control) GetCompleteTime() int64 {
+	if x != nil {
+		return x.CompleteTime
+	}
+	return 0
+}
+
 type Cycle struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    *protocol.CycleID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -210,7 +219,9 @@ type Cycle struct {
 	// The versions above it were created after the cycle's revision. It is 0 below feature level 3.
 	LastVersion uint64 `protobuf:"varint,9,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// The plan may defer the marks of large families.
-	MayDefer      bool `protobuf:"varint,10,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	MayDefer bool `protobuf:"varint,10,opt,name=may_defer,json=mayDefer,proto3" json:"may_defer,omitempty"`
+	// BeginCycle.time.
+	BeginTime     int64 `protobuf:"fixed64,11,opt,name=begin_time,json=beginTime,proto3" json:"begin_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +324,13 @@ func (x *Cycle) GetMayDefer() bool {
 		return x.MayDefer
 	}
 	return false
+}
+
+func (x *Cycle) GetBeginTime() int64 {
+	if x != nil {
+		return x.BeginTime
+	}
+	return 0
 }
 
 // Encoded holds a frontier.Set or a frontier.SweepState.
@@ -479,7 +497,9 @@ type BeginCycle struct {
 	Id               *protocol.CycleID      `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	OldestSweptCycle uint64                 `protobuf:"varint,2,opt,name=oldest_swept_cycle,json=oldestSweptCycle,proto3" json:"oldest_swept_cycle,omitempty"`
 	// The cycle must defer nothing (feature level 3).
-	IsSpaceLow    bool `protobuf:"varint,3,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	IsSpaceLow bool `protobuf:"varint,3,opt,name=is_space_low,json=isSpaceLow,proto3" json:"is_space_low,omitempty"`
+	// The leader's clock in Unix nanoseconds (feature level 3). It can only cause an alert and end deferrals (R3).
+	Time          int64 `protobuf:"fixed64,4,opt,name=time,proto3" json:"time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +553,13 @@ func (x *BeginCycle) GetIsSpaceLow() bool {
 		return x.IsSpaceLow
 	}
 	return false
+}
+
+func (x *BeginCycle) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
 }
 
 type PlanCycle struct {
@@ -706,7 +733,7 @@ var File_internal_model_gcpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/model/gcpb/state.proto\x12\vcowstore.gc\x1a internal/model/protocol/gc.proto\"\xe0\x04\n" +
+	"\x1finternal/model/gcpb/state.proto\x12\vcowstore.gc\x1a internal/model/protocol/gc.proto\"\x85\x05\n" +
 	"\aControl\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x1b\n" +
 	"\tmark_rate\x18\x02 \x01(\x04R\bmarkRate\x120\n" +
@@ -727,7 +754,8 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\vfreed_bytes\x18\r \x01(\x04R\n" +
 	"freedBytes\x12%\n" +
 	"\x0ecomplete_cycle\x18\x0f \x01(\x04R\rcompleteCycle\x122\n" +
-	"\x15deferred_family_count\x18\x10 \x01(\x04R\x13deferredFamilyCount\"\xdb\x02\n" +
+	"\x15deferred_family_count\x18\x10 \x01(\x04R\x13deferredFamilyCount\x12#\n" +
+	"\rcomplete_time\x18\x11 \x01(\x10R\fcompleteTime\"\xfa\x02\n" +
 	"\x05Cycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -741,7 +769,9 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\x14skipped_family_count\x18\b \x01(\x04R\x12skippedFamilyCount\x12!\n" +
 	"\flast_version\x18\t \x01(\x04R\vlastVersion\x12\x1b\n" +
 	"\tmay_defer\x18\n" +
-	" \x01(\bR\bmayDefer\"#\n" +
+	" \x01(\bR\bmayDefer\x12\x1d\n" +
+	"\n" +
+	"begin_time\x18\v \x01(\x10R\tbeginTime\"#\n" +
 	"\aEncoded\x12\x18\n" +
 	"\acontent\x18\x01 \x01(\fR\acontent\"[\n" +
 	"\x05Shard\x12*\n" +
@@ -752,13 +782,14 @@ const file_internal_model_gcpb_state_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vfreed_bytes\x18\x03 \x01(\x04R\n" +
-	"freedBytes\"\x7f\n" +
+	"freedBytes\"\x93\x01\n" +
 	"\n" +
 	"BeginCycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x12,\n" +
 	"\x12oldest_swept_cycle\x18\x02 \x01(\x04R\x10oldestSweptCycle\x12 \n" +
 	"\fis_space_low\x18\x03 \x01(\bR\n" +
-	"isSpaceLow\"\x91\x01\n" +
+	"isSpaceLow\x12\x12\n" +
+	"\x04time\x18\x04 \x01(\x10R\x04time\"\x91\x01\n" +
 	"\tPlanCycle\x12!\n" +
 	"\x02id\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x02id\x124\n" +
 	"\n" +
