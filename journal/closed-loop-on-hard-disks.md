@@ -22,6 +22,17 @@ whose standard deviation is about 1.4. Throughput was 10.4 to 12.2 publishes/s i
   are admitted, so admissions soon prevail. In an overload they never do.
 - The rule replaced the timer of the standing delay.
 
+**Puts then starved instead,** for the same reason: with the reads' longer queues, the publishes' p99 rose from 1.3 to 4.5 s, nearly all of it in backoff. They got a detector of their own.
+
+| a put's limit without an overload | publish p99 with 24 workers (v0.3.0: 2.4 s) | timely operations/s at 5 times the peak, in 4 to 6 means |
+| --- | --- | --- |
+| 1 s, and 0.5 s for a retry | 4.4 to 4.6 s | 67.2 to 68.9 |
+| 2 s | 2.3 to 2.8 s | 64.2 to 66.8 |
+| 2 s, and an overload begins after 3 refusals instead of 9 | 2.2 to 2.4 s | 62.2 to 66.6 |
+| **1 s for both (chosen)** | 2.1 to 4.8 s | 64.8 to 69.5 |
+
+With the last row, 36 workers have a read p99 of 0.67 to 0.81 s.
+
 **The cost** is in a mild overload, where the queue now reaches 400 ms between two episodes. Timely reads fell from 70.7 to 65.4 a second at 1.4 times the peak, and from 70.4 to 67.6 at twice. The peak has 60.
 
 **What remains.** With 64 workers the mean latency is beyond the reads' limit, and refusals are constant. The slowest reads then wait for their clients' retry budgets, which serve the newest first. In v0.3.0 the publishes wait

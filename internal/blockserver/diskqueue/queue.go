@@ -55,8 +55,8 @@ type Request struct {
 	Cost
 	// MaxDelay, if not 0, declines a read that another replica may serve sooner.
 	MaxDelay time.Duration
-	// RefusalDelay, if not 0, lowers the class's limit on the expected delay while User has a backlog, and for a read
-	// while most new ones are refused. It thus orders the requests of one user, and yields nothing to another.
+	// RefusalDelay, if not 0, lowers the class's limit on the expected delay while User has a backlog, as far as
+	// overloadDetector allows. It thus orders the requests of one user, and yields nothing to another.
 	RefusalDelay time.Duration
 	// IsDeferrable marks a put whose payload is sent only once Ticket.HasMemory is closed.
 	IsDeferrable bool
@@ -86,7 +86,6 @@ type Queue struct {
 	runningWrite     *Ticket
 	lastWriteEndTime time.Duration
 	sheddingEndTime  time.Duration
-	overload         overloadDetector
 	// progressTime is the later of the last completion and the start of the busy period.
 	progressTime time.Duration
 	failure      error
@@ -105,6 +104,7 @@ type classState struct {
 	startTag, virtualTime time.Duration
 	activeUntil           time.Duration
 	running               Cost
+	overload              overloadDetector
 }
 
 type userState struct {
@@ -134,8 +134,8 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	class := &q.classes[request.Class]
 	delay, ahead := q.estimateDelay(request)
 	limit, user := policies[request.Class].maxDelay, class.findUser(request.User)
-	if user != nil && request.RefusalDelay > 0 && (request.Class != Read || q.overload.isOverloaded()) {
-		limit = min(limit, request.RefusalDelay)
+	if user != nil && request.RefusalDelay > 0 {
+		limit = min(limit, class.overload.getRefusalDelay(request))
 	}
 	isOverloaded := limit > 0 && delay > limit ||
 		request.Class == Put && !request.IsDeferrable && min(ahead.Bytes, q.heldBytes) >= MaxPutBytes
@@ -152,7 +152,7 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 		delay += q.estimateBacklog(Repair) + q.getBatchingDelay(request.Class)/2
 	}
 	isAdmitted := !isOverloaded && delay <= cmp.Or(request.MaxDelay, delay)
-	if q.overload.recordResult(request, isAdmitted); !isAdmitted {
+	if class.overload.recordResult(request, isAdmitted); !isAdmitted {
 		return nil, &Refusal{Delay: max(delay, time.Microsecond), error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
