@@ -102,17 +102,19 @@ func (d *download) recordDecline(declined *source, delay time.Duration) {
 // listSources returns the members from the preferred one on, then the former members.
 // A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := d.chooseFirstMember(route)
-	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
-	sources := make([]*source, len(replicas))
-	for i, replica := range replicas {
-		sources[i] = &source{replica: replica}
-		for _, known := range d.sources {
-			if known.replica.Store == replica.Store && known.replica.Address == replica.Address {
-				sources[i], known.isTried, known.reportedDelay = known, false, 0
+	first, count := d.chooseFirstMember(route), len(route.Members)+len(route.FormerMembers)
+	sources, storage := make([]*source, 0, count), make([]source, count)
+	for _, replicas := range [...][]*protocol.Replica{route.Members[first:], route.Members[:first], route.FormerMembers} {
+		for _, replica := range replicas {
+			added := &storage[len(sources)]
+			added.replica = replica
+			for _, known := range d.sources {
+				if known.replica.Store == replica.Store && known.replica.Address == replica.Address {
+					added, known.isTried, known.reportedDelay = known, false, 0
+				}
 			}
+			added.isMember, sources = len(sources) < len(route.Members), append(sources, added)
 		}
-		sources[i].isMember = i < len(route.Members)
 	}
 	return sources
 }
