@@ -141,6 +141,10 @@ func (s *Service) OpenLease(ctx context.Context, client *protocol.ClientInfo) (*
 	return grant, nil
 }
 
+// A round of the log costs the leader several times as much as a renewal. So the more leases there are, the more
+// renewals share one (journal/idle-leader.md).
+const renewalPausePerLease, maxRenewalPause = 5 * time.Microsecond, 25 * time.Millisecond
+
 // RenewLease extends a lease and replaces its observed epoch and pins.
 func (s *Service) RenewLease(
 	ctx context.Context, request *protocol.RenewLeaseRequest,
@@ -154,7 +158,9 @@ func (s *Service) RenewLease(
 	if err := s.screenPins(ctx, command); err != nil {
 		return nil, err
 	}
-	response, err := renewLeaseCommand.ProposeBatched(ctx, s.options.Scheduler, s.options.Database, command)
+	pause := (time.Duration(s.counters.liveLeases.Load()) * renewalPausePerLease).Truncate(time.Millisecond)
+	response, err := renewLeaseCommand.ProposeBatched(
+		ctx, s.options.Scheduler, s.options.Database, command, min(pause, maxRenewalPause))
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -19,12 +20,14 @@ const (
 	maxBatchSize = 16 << 10
 )
 
-// commandBatcher collects commands while an earlier batch is in the log. So a single command waits for nothing.
+// commandBatcher collects commands while an earlier batch is in the log, and for a pause after it.
 type commandBatcher struct {
 	mutex sync.Mutex
 	// open is the batch that has not been proposed, or nil.
 	open          *commandBatch
 	proposedCount int
+	// pause is that of the latest command.
+	pause time.Duration
 }
 
 type commandBatch struct {
@@ -37,9 +40,9 @@ type commandBatch struct {
 }
 
 // ProposeBatched is Propose for a command that may share its log entry, and so its revision, with concurrent ones.
-// Each of them succeeds or fails by itself.
+// Each of them succeeds or fails by itself. The next batch waits for pause after this one, unless it is full.
 func (c Command[Request, Response]) ProposeBatched(
-	ctx context.Context, scheduler sched.Scheduler, database *Database, request *Request,
+	ctx context.Context, scheduler sched.Scheduler, database *Database, request *Request, pause time.Duration,
 ) (*Response, error) {
 	if database.GetLocalLevel() < feature.Level3 {
 		return c.Propose(ctx, database, request)
@@ -49,7 +52,7 @@ func (c Command[Request, Response]) ProposeBatched(
 		return nil, err
 	}
 	return repeatDeclined(ctx, database, func() (*Response, error) {
-		batch, index := database.addToBatch(scheduler, command)
+		batch, index := database.addToBatch(scheduler, command, pause)
 		if !scheduler.Wait(ctx, batch.done, sched.NoTimeout) {
 			return nil, errcode.OutcomeUnknown.Errorf("wait for the batch of a %s command: %w", c.name, ctx.Err())
 		}
@@ -60,11 +63,13 @@ func (c Command[Request, Response]) ProposeBatched(
 	})
 }
 
-func (d *Database) addToBatch(scheduler sched.Scheduler, command []byte) (batch *commandBatch, index int) {
+func (d *Database) addToBatch(
+	scheduler sched.Scheduler, command []byte, pause time.Duration,
+) (batch *commandBatch, index int) {
 	b := &d.batcher
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.open == nil {
+	if b.pause = pause; b.open == nil {
 		b.open = &commandBatch{entry: []byte{batchCommandID}, done: make(chan struct{})}
 	}
 	batch, index = b.open, b.open.commandCount
@@ -77,7 +82,7 @@ func (d *Database) addToBatch(scheduler sched.Scheduler, command []byte) (batch 
 
 // proposeOpenBatch requires the batcher's mutex.
 func (d *Database) proposeOpenBatch(scheduler sched.Scheduler) {
-	b, batch := &d.batcher, d.batcher.open
+	b, batch, pause := &d.batcher, d.batcher.open, d.batcher.pause
 	b.open, b.proposedCount = nil, b.proposedCount+1
 	scheduler.Go(func() {
 		// The batch outlives any one of its requests. The log answers it at the latest when the term ends.
@@ -85,7 +90,9 @@ func (d *Database) proposeOpenBatch(scheduler sched.Scheduler) {
 		if batch.err = err; err == nil {
 			batch.results = applied.(result).response.([]result)
 		}
-		close(batch.done)
+		if close(batch.done); pause > 0 {
+			scheduler.Wait(context.Background(), nil, pause)
+		}
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
 		if b.proposedCount--; b.open != nil {

@@ -52,7 +52,7 @@ func TestConcurrentCommandsShareAnEntryAndFailApart(t *testing.T) {
 					expectedRows[value] = value
 				}
 				proposers.Go(func() {
-					response, err := storeEven.ProposeBatched(t.Context(), sched.System, database, &number{Value: value})
+					response, err := storeEven.ProposeBatched(t.Context(), sched.System, database, &number{Value: value}, 0)
 					if value%2 == 1 {
 						assert.ErrorIs(t, err, errRollback)
 					} else if assert.NoError(t, err) {
@@ -77,9 +77,31 @@ func TestCancelledCommandOfABatchHasAnUnknownOutcome(t *testing.T) {
 		require.NoError(t, database.RaiseLevel(t.Context(), feature.Level3))
 		ctx, cancel := context.WithTimeout(t.Context(), time.Microsecond)
 		defer cancel()
-		_, err := mutateCommand.ProposeBatched(ctx, sched.System, database, &number{Value: 1})
+		_, err := mutateCommand.ProposeBatched(ctx, sched.System, database, &number{Value: 1}, 0)
 		require.ErrorIs(t, err, errcode.OutcomeUnknown)
-		_, err = mutateCommand.ProposeBatched(t.Context(), sched.System, database, &number{Value: 2})
+		_, err = mutateCommand.ProposeBatched(t.Context(), sched.System, database, &number{Value: 2}, 0)
 		require.NoError(t, err)
+	})
+}
+
+func TestPauseBoundsTheRateOfBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const pause = 24 * time.Millisecond
+		machine := openMachine(t, vfs.NewMem())
+		log := &delayedLog{Log: NewLocalLog(machine)}
+		database := NewDatabase(machine, log)
+		require.NoError(t, database.RaiseLevel(t.Context(), feature.Level3))
+		log.entryCount.Store(0)
+		var proposers sync.WaitGroup
+		for range 1000 {
+			proposers.Go(func() {
+				_, err := mutateCommand.ProposeBatched(t.Context(), sched.System, database, &number{Value: 1}, pause)
+				assert.NoError(t, err)
+			})
+			time.Sleep(time.Millisecond)
+		}
+		proposers.Wait()
+		require.EqualValues(t, 1+time.Second/(pause+time.Millisecond), log.entryCount.Load())
+		time.Sleep(pause)
 	})
 }
