@@ -66,5 +66,6 @@ func TestBenchProcessesShareHotFilesAndCommitManyFiles(t *testing.T) {
 	runBench("hot-file", "--shared-file=/hot", "--files=3", "--process-count=2", "--process-index=0")
 	runBench("hot-file", "--shared-file=/hot", "--files=3", "--process-count=2", "--process-index=1", "--strict")
 	runBench("large-commit", "--files=300")
+	runBench("follow", "--files=3")
 	require.Contains(t, cluster.MustFail(t, 2, "bench", "hot-file", "--process-index=1"), "below process-count=1")
 }

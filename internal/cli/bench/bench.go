@@ -72,6 +72,7 @@ var definitions = map[string]definition{
 	"render":   {prepareRender, 16, 64 << 20},
 	"farm":     {prepareFarm, 1, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
+	"follow":   {prepareFollow, 16, 0},
 
 	"large-commit": {prepareLargeCommit, limits.MaxOperationsPerCommit, 4 << 10},
 }

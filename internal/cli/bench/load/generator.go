@@ -41,6 +41,8 @@ type Worker struct {
 	Random *rand.Rand
 	// DeferredCheck, if an operation sets it, runs after that operation's latency has been recorded.
 	DeferredCheck func() error
+	// LatencyStart, if an operation sets it, replaces the time at which that was scheduled.
+	LatencyStart time.Time
 }
 
 // Operation performs one request and returns the number of bytes that it wrote or read.
@@ -182,7 +184,11 @@ func (g *generator) runOperation(ctx context.Context, kind operationKind, worker
 		ctx = rpc.WithCallObserver(ctx, timer)
 	}
 	byteCount, err := g.operations[kind](ctx, worker)
-	g.recorder.recordOperation(kind, scheduled, byteCount, timer.stop(), err)
+	calls := timer.stop()
+	if !worker.LatencyStart.IsZero() {
+		scheduled, calls, worker.LatencyStart = worker.LatencyStart, nil, time.Time{}
+	}
+	g.recorder.recordOperation(kind, scheduled, byteCount, calls, err)
 	if check := worker.DeferredCheck; check != nil {
 		worker.DeferredCheck = nil
 		g.tasks.Go(func() {
