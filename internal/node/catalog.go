@@ -54,7 +54,7 @@ func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
 	if err := namespace.Initialize(context.Background(), database, initial); err != nil {
 		return err
 	}
-	return bootstrapLog(node, machine)
+	return bootstrapLog(node, machine, nil)
 }
 
 // RemoveCatalogData deletes the state and the log of a replica that is not running.
@@ -69,12 +69,12 @@ func getArchiveDirectory(node config.Catalog) string {
 }
 
 // bootstrapLog creates a log that starts after the state of machine.
-func bootstrapLog(node config.Catalog, machine *state.Machine, witnesses ...*consensuspb.Witness) error {
+func bootstrapLog(node config.Catalog, machine *state.Machine, previous *consensuspb.Membership) error {
 	var members []consensus.Member
 	for _, member := range node.Members {
 		members = append(members, consensus.Member(member))
 	}
-	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members, witnesses...)
+	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members, previous)
 }
 
 // RunCatalog runs a catalog replica until ctx ends or the replica fails. A replica whose state has diverged closes its
@@ -100,6 +100,10 @@ func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 
 func runReplica(ctx context.Context, node config.Catalog, watch func(task) task) error {
 	if err := CheckCatalogLevel(node); err != nil {
+		return err
+	}
+	backupKey, err := node.GetBackupKey()
+	if err != nil {
 		return err
 	}
 	stopReporting := startFullDiskReport(ctx, node, vfs.Default)
@@ -142,7 +146,6 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		return err
 	}
 
-	authority := auth.KeyPair{Certificate: node.CA, Key: node.CAKey}
 	catalog := catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout)
 	server = catalogserver.New(catalogserver.Options{
 		Scheduler: sched.System,
@@ -154,13 +157,14 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		Caller:    caller,
 		Catalog:   catalog,
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
-		Authority: authority,
+		Authority: node.GetIssuer(),
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
 		ListOtherVoters:      replica.ListOtherVoters,
 		IsLearner:            replica.IsLearner,
 		ListPeerAddresses:    replica.ListPeerAddresses,
 		ListWitnesses:        replica.ListWitnesses,
+		ListRemovedIDs:       replica.ListRemovedIDs,
 		ListCommands:         replica.ListCommands,
 		ListBackupCommands:   replica.ListBackupCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
@@ -195,7 +199,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, state.ComputeMemoryBudget()) }),
 		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run), newInfallibleTask(keepalives.Run),
 		newInfallibleTask(auditArchiver.Run),
-		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
+		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, backupKey) }))
 }
 
 func openMachine(node config.Catalog, fileSystem vfs.FS) (*state.Machine, error) {

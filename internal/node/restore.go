@@ -15,7 +15,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
-	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -72,7 +71,7 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 	if err := r.Survey.BeginEra(machine); err != nil {
 		return err
 	}
-	if err := bootstrapLog(node, machine, r.Survey.Witnesses...); err != nil {
+	if err := bootstrapLog(node, machine, r.Survey.GetPreviousMembership()); err != nil {
 		return err
 	}
 	_, encoded := machine.GetApplied()
@@ -101,7 +100,11 @@ func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, 
 		return err
 	}
 	defer file.Close()
-	content, err := backup.DecryptIfCopy(file, auth.KeyPair{Certificate: node.CA, Key: node.CAKey})
+	key, err := node.GetBackupKey()
+	if err != nil {
+		return err
+	}
+	content, err := backup.DecryptIfCopy(file, key)
 	if err == nil {
 		r.Header, err = backup.Load(machine, content, filepath.Dir(path), getArchiveDirectory(node), node.ClusterID,
 			cmp.Or(r.Survey, &backup.Survey{}).TermStarts)

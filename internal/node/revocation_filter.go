@@ -120,6 +120,9 @@ func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) erro
 		// rpc.Mux has checked the method.
 		return f.checkProxy(peer)
 	}
+	if err := f.identities.Load().CheckRemovedReplicas(peer); err != nil {
+		return err
+	}
 	if peer.Role == rpc.RoleServer {
 		return f.checkNode(peer, method)
 	}
@@ -142,7 +145,7 @@ func (f *revocationFilter) checkProxy(proxy rpc.Peer) error {
 	case containsName(f.identities.Load().GetRemovedProxies(), proxy):
 		return errcode.PermissionDenied.Errorf("proxy %q was removed: create another with `cowstore init proxy`", proxy.Name)
 	}
-	return nil
+	return f.identities.Load().CheckRemovedReplicas(proxy)
 }
 
 func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) error {

@@ -105,7 +105,7 @@ func requireSecretsAreProtected(t *testing.T, configPath, logs string) {
 	_, err = toml.DecodeFile(configPath, &document)
 	require.NoError(t, err)
 	require.Contains(t, document, "key")
-	for _, key := range []string{"key", "ca_key", "token_key"} {
+	for _, key := range []string{"key", "issuer_key", "backup_key", "token_key"} {
 		secret, _ := document[key].(string)
 		for line := range strings.Lines(secret) {
 			require.NotContains(t, logs, strings.TrimSpace(line))

@@ -109,7 +109,9 @@ func TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer(t *testing.
 	f.MustRun(t, "grant", "reader", "read", "/")
 	f.addAdmin("first")
 	configPath, backupPath, servers := f.addAdmin("second"), f.downloadBackup(), f.listNodes(blockServerRole)
-	waitUntil(t, "every server is a witness", func() bool { return f.countWitnesses(servers[0]) == len(servers) })
+	waitUntil(t, "every server is a witness", func() bool {
+		return len(f.fetchMembership(servers[0]).GetWitnesses()) == len(servers)
+	})
 	f.killNodes(servers[:2]...)
 	f.MustRun(t, "grant", "reader", "write", "/show")
 	var commands sync.WaitGroup
@@ -134,12 +136,23 @@ func TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer(t *testing.
 	require.Contains(t, f.MustFail(t, exitRefused, "user", "ls", "--config", configPath), "are revoked")
 }
 
-// countWitnesses returns the number in the membership that server has stored.
-func (f *fixture) countWitnesses(server devcluster.Node) int {
+// fetchMembership returns the one that server has stored.
+func (f *fixture) fetchMembership(server devcluster.Node) *consensuspb.Membership {
 	cluster, err := connection.Open(f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client, clustertest.Timeout)
 	require.NoError(f.t, err)
 	defer cluster.Close()
 	stored, _ := protocol.SyncWitness.Call(f.t.Context(), cluster.Caller, server.Address, &protocol.SyncWitnessRequest{})
 	membership, _ := new(consensuspb.Membership).SelectNewest(stored.GetRecord())
-	return len(membership.GetWitnesses())
+	return membership
+}
+
+func TestRestoreReadmitsNoRemovedReplica(t *testing.T) {
+	f := startFixture(t, 3)
+	backupPath, replicas := f.downloadBackup(), f.listNodes(catalogRole)
+	f.MustRun(t, "catalog", "remove", replicas[2].Name)
+	for _, server := range f.listNodes(blockServerRole) {
+		waitUntil(t, "the witness has the removal", func() bool { return len(f.fetchMembership(server).GetMembers()) == 2 })
+	}
+	f.destroyCatalog()
+	require.Contains(t, f.MustFail(t, exitConflict, f.newRestoreArguments(backupPath)...), replicas[2].Name+" was removed")
 }

@@ -60,7 +60,8 @@ type Peer struct {
 	// CredentialID is the serial number in the certificate's subject. It is 0 for nodes and the initial administrator.
 	CredentialID uint64
 	// Kind is KindCatalog, KindBlockServer or KindProxy in a node's certificate, unless v0.1.0 issued it.
-	Kind NodeKind
+	Kind       NodeKind
+	Delegation Delegation
 }
 
 // IsProxy reports whether the identity is that of a standalone proxy.

@@ -27,6 +27,7 @@ func RegisterCommands(machine *state.Machine) {
 	addUserCommand.Register(machine, applyAddUser)
 	revokeUserCommand.Register(machine, applyRevokeUser)
 	setGrantCommand.Register(machine, applySetGrant)
+	recordCertificateCommand.Register(machine, applyRecordCertificate)
 }
 
 // ReplayRevocations returns the revocations after those of commands that add or revoke a user. tx must be simulated.

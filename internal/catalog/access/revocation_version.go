@@ -31,5 +31,9 @@ func hashIdentities(list *protocol.IdentityList, keptBytesByWriter map[uint64]in
 	hash := fnv.New64a()
 	fmt.Fprint(hash, list.GetCatalogs(), list.GetBlockServers(), list.GetRemovedBlockServers(), list.GetRemovedProxies(),
 		list.GetCredentialsWithoutGrants(), keptBytesByWriter)
+	if removed := list.GetRemovedCatalogIds(); len(removed) > 0 {
+		// The digests of a removed replica change only if it is added again in between.
+		fmt.Fprint(hash, removed, len(list.RecordedDigests))
+	}
 	return hash.Sum64()
 }

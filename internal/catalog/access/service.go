@@ -75,7 +75,7 @@ func (s *Service) AddUser(ctx context.Context, user *protocol.User) (*protocol.K
 	case !peer.IsRegistered():
 		return nil, errcode.InvalidArgument.Errorf("user %q has no credential_id", user.Name)
 	}
-	issued, err := s.issueCertificate(peer)
+	issued, err := s.issueCertificate(ctx, peer)
 	if err == nil {
 		_, err = addUserCommand.Propose(ctx, s.database, user)
 	}
@@ -84,15 +84,7 @@ func (s *Service) AddUser(ctx context.Context, user *protocol.User) (*protocol.K
 
 func (s *Service) renewCertificate(ctx context.Context, _ *protocol.Empty) (*protocol.KeyPair, error) {
 	// The credential ID is kept, so a revocation covers every certificate that the user has ever obtained.
-	return s.issueCertificate(rpc.GetPeer(ctx))
-}
-
-func (s *Service) issueCertificate(peer rpc.Peer) (*protocol.KeyPair, error) {
-	if s.authority == (auth.KeyPair{}) {
-		return &protocol.KeyPair{}, nil
-	}
-	issued, err := auth.IssueCertificate(s.authority, peer)
-	return &protocol.KeyPair{Certificate: issued.Certificate, Key: issued.Key}, err
+	return s.issueCertificate(ctx, rpc.GetPeer(ctx))
 }
 
 func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.UserList, error) {

@@ -13,7 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
-	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
 const (
@@ -25,9 +24,9 @@ const (
 // copySender sends the copies of the local backup at path.
 type copySender struct {
 	*Service
-	caller    rpc.Caller
-	authority auth.KeyPair
-	path      string
+	caller rpc.Caller
+	key    []byte
+	path   string
 	// hasCopy is keyed by machine, and retryTimes by server name.
 	hasCopy    map[string]bool
 	retryTimes map[string]time.Duration
@@ -35,7 +34,7 @@ type copySender struct {
 
 // CopyLocalBackups stores each local backup of this replica on the first block servers, by name, that accept it and are
 // on different machines, until ctx ends. It is no leader task, because a slow block server must not count as a stall.
-func (s *Service) CopyLocalBackups(ctx context.Context, caller rpc.Caller, authority auth.KeyPair) {
+func (s *Service) CopyLocalBackups(ctx context.Context, caller rpc.Caller, key []byte) {
 	var sender copySender
 	for sched.Sleep(ctx, s.options.Scheduler, copyPollInterval) == nil {
 		newest := s.newestLocal.Load()
@@ -43,7 +42,7 @@ func (s *Service) CopyLocalBackups(ctx context.Context, caller rpc.Caller, autho
 			continue
 		}
 		if newest.path != sender.path {
-			sender = copySender{s, caller, authority, newest.path, map[string]bool{}, map[string]time.Duration{}}
+			sender = copySender{s, caller, key, newest.path, map[string]bool{}, map[string]time.Duration{}}
 		}
 		if len(sender.hasCopy) < block.ReplicaCount {
 			sender.addCopies(ctx)
@@ -115,7 +114,7 @@ func (s *copySender) sendCopy(ctx context.Context, address, oldestName string) e
 		request.Offset += uint64(len(part))
 		return err
 	}
-	if err := encryptBackup(file, s.authority, sendPart); err != nil {
+	if err := encryptBackup(file, s.key, sendPart); err != nil {
 		return err
 	}
 	return sendPart(nil)

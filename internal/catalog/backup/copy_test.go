@@ -16,22 +16,29 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 func generateAuthority() auth.KeyPair {
 	return auth.KeyPair{Key: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: []byte(rand.Text())}))}
 }
 
+func deriveKey(t *testing.T, authority auth.KeyPair) []byte {
+	key, err := config.Catalog{Signer: config.Signer{CAKey: authority.Key}}.GetBackupKey()
+	require.NoError(t, err)
+	return key
+}
+
 func TestEncryptedCopyNeedsTheAuthorityKey(t *testing.T) {
 	content, authority := bytes.Repeat([]byte("/secret/"), copyChunkSize/3), generateAuthority()
 	var encrypted []byte
-	require.NoError(t, encryptBackup(bytes.NewReader(content), authority, func(part []byte) error {
+	require.NoError(t, encryptBackup(bytes.NewReader(content), deriveKey(t, authority), func(part []byte) error {
 		encrypted = append(encrypted, part...)
 		return nil
 	}))
 	require.False(t, bytes.Contains(encrypted, []byte("/secret/")))
 	decryptCopy := func(authority auth.KeyPair) ([]byte, error) {
-		reader, err := DecryptIfCopy(bytes.NewReader(encrypted), authority)
+		reader, err := DecryptIfCopy(bytes.NewReader(encrypted), deriveKey(t, authority))
 		require.NoError(t, err)
 		return io.ReadAll(reader)
 	}

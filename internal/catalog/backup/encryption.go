@@ -4,15 +4,11 @@ import (
 	"bufio"
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
 	"encoding/binary"
-	"encoding/pem"
 	"errors"
 	"io"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
 // An encrypted copy is copyMagic, and then each copyChunkSize bytes of a backup file as one AES-GCM message. The
@@ -22,19 +18,8 @@ const (
 	copyChunkSize = 1 << 20
 )
 
-// newCopyCipher derives its key from the authority's, which no block server has. authority is zero in an insecure
-// cluster, where the key is public.
-func newCopyCipher(authority auth.KeyPair) (cipher.AEAD, error) {
-	var secret []byte
-	if decoded, _ := pem.Decode([]byte(authority.Key)); decoded != nil {
-		secret = decoded.Bytes
-	} else if authority.Certificate != "" {
-		return nil, errcode.InvalidArgument.Errorf("ca_key is not a PEM block")
-	}
-	key, err := hkdf.Key(sha256.New, secret, nil, copyMagic, sha256.Size)
-	if err != nil {
-		return nil, err
-	}
+// newCopyCipher takes config.Catalog.GetBackupKey, which no block server has.
+func newCopyCipher(key []byte) (cipher.AEAD, error) {
 	blockCipher, err := aes.NewCipher(key)
 	if err != nil {
 		return nil, err
@@ -45,8 +30,8 @@ func newCopyCipher(authority auth.KeyPair) (cipher.AEAD, error) {
 func encodeChunkIndex(index uint64) []byte { return binary.BigEndian.AppendUint64(nil, index) }
 
 // encryptBackup passes the consecutive parts of the encrypted copy of input to write.
-func encryptBackup(input io.Reader, authority auth.KeyPair, write func([]byte) error) error {
-	aead, err := newCopyCipher(authority)
+func encryptBackup(input io.Reader, key []byte, write func([]byte) error) error {
+	aead, err := newCopyCipher(key)
 	if err != nil {
 		return err
 	}
@@ -62,7 +47,7 @@ func encryptBackup(input io.Reader, authority auth.KeyPair, write func([]byte) e
 }
 
 // DecryptIfCopy returns the backup in input, which is either a backup file or an encrypted copy of one.
-func DecryptIfCopy(input io.Reader, authority auth.KeyPair) (io.Reader, error) {
+func DecryptIfCopy(input io.Reader, key []byte) (io.Reader, error) {
 	buffered := bufio.NewReader(input)
 	if prefix, err := buffered.Peek(len(copyMagic)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
@@ -70,7 +55,7 @@ func DecryptIfCopy(input io.Reader, authority auth.KeyPair) (io.Reader, error) {
 		return buffered, nil
 	}
 	_, _ = buffered.Discard(len(copyMagic)) // Peek has buffered these bytes.
-	aead, err := newCopyCipher(authority)
+	aead, err := newCopyCipher(key)
 	return &decryptingReader{input: buffered, aead: aead}, err
 }
 

@@ -189,6 +189,13 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 	})
 }
 
+// GetPreviousMembership returns the newest membership of the lost catalog, with only the witnesses that answered.
+func (s *Survey) GetPreviousMembership() *consensuspb.Membership {
+	return &consensuspb.Membership{
+		Members: s.membership.GetMembers(), Witnesses: s.Witnesses, RemovedIds: s.membership.GetRemovedIds(),
+	}
+}
+
 // CheckRestore refuses a restore while a member of the newest known membership runs, because a new era would stop it.
 // Unless isForced, it also refuses an empty survey.
 func (s *Survey) CheckRestore(ctx context.Context, isForced bool) error {

@@ -3,14 +3,17 @@ package consensus
 import (
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const maxNameLength = 255
@@ -40,7 +43,8 @@ func (m Member) validateDialable() error {
 
 // Bootstrap creates the log of one of a new group's replicas, offline. Every replica must get the same members, in the
 // same order, and a state machine with the same content. The membership takes the index after the applied one.
-func Bootstrap(options Options, members []Member, witnesses ...*consensuspb.Witness) error {
+// previous is nil, or that of the catalog that a restore replaces.
+func Bootstrap(options Options, members []Member, previous *consensuspb.Membership) error {
 	level, _, err := options.Cluster.ListBlockServers()
 	if err != nil {
 		return err
@@ -50,7 +54,16 @@ func Bootstrap(options Options, members []Member, witnesses ...*consensuspb.Witn
 	if err != nil {
 		return err
 	}
-	membership.Witnesses = witnesses
+	membership.Witnesses = previous.GetWitnesses()
+	for _, member := range members {
+		if slices.Contains(previous.GetRemovedIds(), uint32(rpc.ComputeReplicaID(member.Name))) {
+			return errcode.Conflict.Errorf("catalog replica %s was removed, and its keys would be valid again: "+
+				"delete or rename it in the members of authority.toml", member.Name)
+		}
+	}
+	if level >= feature.Level3 {
+		membership.RemovedIds = previous.ListRemovedBefore(membership)
+	}
 	self := membership.FindByAddress(options.Address)
 	if self == nil || self.Name != options.Name {
 		return errcode.InvalidArgument.Errorf("the members %v do not include name=%s with address=%s",

@@ -77,7 +77,7 @@ func startGroup(t testing.TB, network *rpctest.Network, replicaCount, maxLogSize
 	}
 	for _, r := range g.replicas {
 		g.openMachine(r)
-		require.NoError(t, consensus.Bootstrap(r.options, members))
+		require.NoError(t, consensus.Bootstrap(r.options, members, nil))
 		require.NoError(t, r.machine.Close())
 		g.startReplica(r)
 	}

@@ -231,9 +231,9 @@ func TestOpenAndBootstrapRefuseAnotherReplicasDirectory(t *testing.T) {
 	g.openMachine(r)
 	defer r.machine.Close()
 	self := consensus.Member{Name: r.options.Name, Address: r.options.Address}
-	require.ErrorIs(t, consensus.Bootstrap(r.options, []consensus.Member{self}), errcode.Conflict)
-	require.ErrorIs(t, consensus.Bootstrap(r.options, []consensus.Member{self, self}), errcode.InvalidArgument)
-	require.ErrorIs(t, consensus.Bootstrap(r.options, nil), errcode.InvalidArgument)
+	require.ErrorIs(t, consensus.Bootstrap(r.options, []consensus.Member{self}, nil), errcode.Conflict)
+	require.ErrorIs(t, consensus.Bootstrap(r.options, []consensus.Member{self, self}, nil), errcode.InvalidArgument)
+	require.ErrorIs(t, consensus.Bootstrap(r.options, nil, nil), errcode.InvalidArgument)
 	r.options.ClusterID = "other"
 	_, err = consensus.Open(r.options)
 	require.ErrorContains(t, err, "another cluster")
@@ -259,7 +259,7 @@ func TestBootstrappedStateSurvivesACrash(t *testing.T) {
 		FS: fileSystem, Directory: "/raft", Name: "a", Address: "a", Machine: machine, MaxLogSize: 1 << 20,
 		Cluster: backup.Cluster{Machine: machine},
 	}
-	require.NoError(t, consensus.Bootstrap(options, []consensus.Member{{Name: "a", Address: "a"}}))
+	require.NoError(t, consensus.Bootstrap(options, []consensus.Member{{Name: "a", Address: "a"}}, nil))
 	restarted, err := state.Open(state.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "/state"})
 	require.NoError(t, err)
 	defer restarted.Close()

@@ -83,6 +83,13 @@ func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
 // ListWitnesses returns those of the newest membership. The caller must not modify them.
 func (r *Replica) ListWitnesses() []*consensuspb.Witness { return r.getMembership().GetWitnesses() }
 
+// ListRemovedIDs is core.Engine.ListRemovedIDs.
+func (r *Replica) ListRemovedIDs() []uint32 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.ListRemovedIDs()
+}
+
 // listWitnessAddresses returns the first block servers if the membership lists no witness, as at feature level 1.
 func (r *Replica) listWitnessAddresses() (addresses []string, err error) {
 	for _, witness := range r.ListWitnesses() {

@@ -25,8 +25,13 @@ func (s *Server) RefreshRevocations(
 		names = append(names, replica.Name)
 	}
 	identities := &protocol.IdentityList{Catalogs: slices.Compact(slices.Sorted(slices.Values(names)))}
+	if s.options.ListRemovedIDs != nil {
+		// The state that is read next has every certificate that was recorded before these removals.
+		identities.RemovedCatalogIds = s.options.ListRemovedIDs()
+	}
 	err := s.Database.ReadLocal(func(reader state.Reader) error {
 		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
+		identities.RecordedDigests = access.ListCertificateDigests(reader, identities.RemovedCatalogIds)
 		identities.RemovedProxies = proxies.ListRemovedNames(reader)
 		identities.KeptBytesByWriter = computeKeptBytesByWriter(reader)
 		identities.CredentialsWithoutGrants = access.ListCredentialsWithoutGrants(reader)

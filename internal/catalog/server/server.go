@@ -66,8 +66,9 @@ type Options struct {
 	ListCommands, ListBackupCommands func(baseIndex uint64) ([][]byte, error)
 	// ListPeerAddresses returns those of the other replicas and the witnesses. It may be nil.
 	ListPeerAddresses func() []string
-	// ListWitnesses is that of consensus.Replica. It may be nil.
-	ListWitnesses func() []*consensuspb.Witness
+	// ListWitnesses and ListRemovedIDs are those of consensus.Replica. They may be nil.
+	ListRemovedIDs func() []uint32
+	ListWitnesses  func() []*consensuspb.Witness
 	// ListOtherVoters, IsLearner and HasQuarantinedState are those of statecheck.Options.
 	IsLearner           func(name string) bool
 	ListOtherVoters     func() []*protocol.CatalogReplica

@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -94,8 +95,14 @@ func (a *Authority) AddProxy(options NodeOptions, proxy config.Proxy) error {
 
 func (a *Authority) writeCatalog(options NodeOptions) error {
 	catalog := config.Catalog{
-		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
-		Rack: options.Rack,
+		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), Members: a.Members, Rack: options.Rack,
+		Signer: config.Signer{CAKey: a.CAKey},
+	}
+	if ca := (auth.KeyPair{Certificate: a.CA, Key: a.CAKey}); !a.Insecure && !ca.PredatesIssuers() {
+		var err error
+		if catalog.Signer, err = config.NewSigner(ca, options.Name); err != nil {
+			return err
+		}
 	}
 	return a.writeNode(options, rpc.KindCatalog, &catalog.Node, &catalog)
 }

@@ -438,9 +438,11 @@ func (x *AssignmentCall) GetNonce() uint64 {
 
 // KeyPair is PEM-encoded. It is empty in an insecure cluster.
 type KeyPair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Certificate   string                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
-	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Certificate string                 `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Key         string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The cluster's. v0.3.0 omits it.
+	FeatureLevel  uint32 `protobuf:"varint,3,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +491,83 @@ func (x *KeyPair) GetKey() string {
 	return ""
 }
 
+func (x *KeyPair) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+// IssuedCertificates are those that one catalog replica has signed for one identity. A row has only the digests.
+type IssuedCertificates struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in rpc.Delegation.
+	Issuer        uint32   `protobuf:"fixed32,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	CredentialId  uint64   `protobuf:"fixed64,2,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	Principal     string   `protobuf:"bytes,3,opt,name=principal,proto3" json:"principal,omitempty"`
+	Digests       [][]byte `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuedCertificates) Reset() {
+	*x = IssuedCertificates{}
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuedCertificates) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuedCertificates) ProtoMessage() {}
+
+func (x *IssuedCertificates) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuedCertificates.ProtoReflect.Descriptor instead.
+func (*IssuedCertificates) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IssuedCertificates) GetIssuer() uint32 {
+	if x != nil {
+		return x.Issuer
+	}
+	return 0
+}
+
+func (x *IssuedCertificates) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
+func (x *IssuedCertificates) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *IssuedCertificates) GetDigests() [][]byte {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fingerprint of the previous nonempty response. If the list is unchanged, the response is empty.
@@ -501,7 +580,7 @@ type ListRevocationsRequest struct {
 
 func (x *ListRevocationsRequest) Reset() {
 	*x = ListRevocationsRequest{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +592,7 @@ func (x *ListRevocationsRequest) String() string {
 func (*ListRevocationsRequest) ProtoMessage() {}
 
 func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +605,7 @@ func (x *ListRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ListRevocationsRequest) GetFingerprint() uint64 {
@@ -560,7 +639,7 @@ type RevocationList struct {
 
 func (x *RevocationList) Reset() {
 	*x = RevocationList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +651,7 @@ func (x *RevocationList) String() string {
 func (*RevocationList) ProtoMessage() {}
 
 func (x *RevocationList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +664,7 @@ func (x *RevocationList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevocationList.ProtoReflect.Descriptor instead.
 func (*RevocationList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RevocationList) GetCredentialIds() []uint64 {
@@ -636,13 +715,17 @@ type IdentityList struct {
 	RemovedProxies    []string         `protobuf:"bytes,7,rep,name=removed_proxies,json=removedProxies,proto3" json:"removed_proxies,omitempty"`
 	// From level 3: the credential ID of each user who may read no path.
 	CredentialsWithoutGrants []uint64 `protobuf:"fixed64,8,rep,packed,name=credentials_without_grants,json=credentialsWithoutGrants,proto3" json:"credentials_without_grants,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The rpc.ReplicaID of each removed catalog replica, in any order, and the sorted digests of the certificates that the
+	// catalog has recorded for them.
+	RemovedCatalogIds []uint32 `protobuf:"fixed32,12,rep,packed,name=removed_catalog_ids,json=removedCatalogIds,proto3" json:"removed_catalog_ids,omitempty"`
+	RecordedDigests   [][]byte `protobuf:"bytes,13,rep,name=recorded_digests,json=recordedDigests,proto3" json:"recorded_digests,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentityList) Reset() {
 	*x = IdentityList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +737,7 @@ func (x *IdentityList) String() string {
 func (*IdentityList) ProtoMessage() {}
 
 func (x *IdentityList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +750,7 @@ func (x *IdentityList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
 func (*IdentityList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IdentityList) GetFingerprint() uint64 {
@@ -719,6 +802,20 @@ func (x *IdentityList) GetCredentialsWithoutGrants() []uint64 {
 	return nil
 }
 
+func (x *IdentityList) GetRemovedCatalogIds() []uint32 {
+	if x != nil {
+		return x.RemovedCatalogIds
+	}
+	return nil
+}
+
+func (x *IdentityList) GetRecordedDigests() [][]byte {
+	if x != nil {
+		return x.RecordedDigests
+	}
+	return nil
+}
+
 // Restriction records the last time that a user lost access to a path. A restore of an older backup removes the user's grants.
 type Restriction struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -732,7 +829,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +841,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +854,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Restriction) GetCredentialId() uint64 {
@@ -798,7 +895,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +907,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +920,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Quota) GetPath() string {
@@ -871,7 +968,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +980,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +993,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -925,7 +1022,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1034,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1047,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{14}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AuditRecord) GetSequence() uint64 {
@@ -1013,7 +1110,7 @@ type ListAuditRecordsRequest struct {
 
 func (x *ListAuditRecordsRequest) Reset() {
 	*x = ListAuditRecordsRequest{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1122,7 @@ func (x *ListAuditRecordsRequest) String() string {
 func (*ListAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1135,7 @@ func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{15}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListAuditRecordsRequest) GetAfterSequence() uint64 {
@@ -1066,7 +1163,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1078,7 +1175,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1091,7 +1188,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{16}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AuditPage) GetRecords() []*AuditRecord {
@@ -1119,7 +1216,7 @@ type AuditSequenceList struct {
 
 func (x *AuditSequenceList) Reset() {
 	*x = AuditSequenceList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1228,7 @@ func (x *AuditSequenceList) String() string {
 func (*AuditSequenceList) ProtoMessage() {}
 
 func (x *AuditSequenceList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[17]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1241,7 @@ func (x *AuditSequenceList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditSequenceList.ProtoReflect.Descriptor instead.
 func (*AuditSequenceList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{17}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AuditSequenceList) GetSequences() []uint64 {
@@ -1189,10 +1286,16 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x11unsaved_witnesses\x18\x01 \x03(\tR\x10unsavedWitnesses\"M\n" +
 	"\x0eAssignmentCall\x12%\n" +
 	"\x0estart_revision\x18\x01 \x01(\x04R\rstartRevision\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"=\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"b\n" +
 	"\aKeyPair\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"\x91\x01\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12#\n" +
+	"\rfeature_level\x18\x03 \x01(\rR\ffeatureLevel\"\x89\x01\n" +
+	"\x12IssuedCertificates\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\aR\x06issuer\x12#\n" +
+	"\rcredential_id\x18\x02 \x01(\x06R\fcredentialId\x12\x1c\n" +
+	"\tprincipal\x18\x03 \x01(\tR\tprincipal\x12\x18\n" +
+	"\adigests\x18\x04 \x03(\fR\adigests\"\x91\x01\n" +
 	"\x16ListRevocationsRequest\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12:\n" +
 	"\x16identities_fingerprint\x18\x02 \x01(\x06H\x00R\x15identitiesFingerprint\x88\x01\x01B\x19\n" +
@@ -1204,7 +1307,7 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\n" +
 	"identities\x18\x04 \x01(\v2\x16.cowstore.IdentityListR\n" +
 	"identities\x12/\n" +
-	"\x13supports_identities\x18\x05 \x01(\bR\x12supportsIdentities\"\xb2\x03\n" +
+	"\x13supports_identities\x18\x05 \x01(\bR\x12supportsIdentities\"\x8d\x04\n" +
 	"\fIdentityList\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\bcatalogs\x18\x02 \x03(\tR\bcatalogs\x12#\n" +
@@ -1212,7 +1315,9 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x15removed_block_servers\x18\x04 \x03(\tR\x13removedBlockServers\x12^\n" +
 	"\x14kept_bytes_by_writer\x18\x06 \x03(\v2-.cowstore.IdentityList.KeptBytesByWriterEntryR\x11keptBytesByWriter\x12'\n" +
 	"\x0fremoved_proxies\x18\a \x03(\tR\x0eremovedProxies\x12<\n" +
-	"\x1acredentials_without_grants\x18\b \x03(\x06R\x18credentialsWithoutGrants\x1aD\n" +
+	"\x1acredentials_without_grants\x18\b \x03(\x06R\x18credentialsWithoutGrants\x12.\n" +
+	"\x13removed_catalog_ids\x18\f \x03(\aR\x11removedCatalogIds\x12)\n" +
+	"\x10recorded_digests\x18\r \x03(\fR\x0frecordedDigests\x1aD\n" +
 	"\x16KeptBytesByWriterEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x81\x01\n" +
@@ -1263,7 +1368,7 @@ func file_internal_model_protocol_access_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_model_protocol_access_proto_goTypes = []any{
 	(Grant_Level)(0),                // 0: cowstore.Grant.Level
 	(*Grant)(nil),                   // 1: cowstore.Grant
@@ -1274,28 +1379,29 @@ var file_internal_model_protocol_access_proto_goTypes = []any{
 	(*AccessChange)(nil),            // 6: cowstore.AccessChange
 	(*AssignmentCall)(nil),          // 7: cowstore.AssignmentCall
 	(*KeyPair)(nil),                 // 8: cowstore.KeyPair
-	(*ListRevocationsRequest)(nil),  // 9: cowstore.ListRevocationsRequest
-	(*RevocationList)(nil),          // 10: cowstore.RevocationList
-	(*IdentityList)(nil),            // 11: cowstore.IdentityList
-	(*Restriction)(nil),             // 12: cowstore.Restriction
-	(*Quota)(nil),                   // 13: cowstore.Quota
-	(*QuotaList)(nil),               // 14: cowstore.QuotaList
-	(*AuditRecord)(nil),             // 15: cowstore.AuditRecord
-	(*ListAuditRecordsRequest)(nil), // 16: cowstore.ListAuditRecordsRequest
-	(*AuditPage)(nil),               // 17: cowstore.AuditPage
-	(*AuditSequenceList)(nil),       // 18: cowstore.AuditSequenceList
-	nil,                             // 19: cowstore.IdentityList.KeptBytesByWriterEntry
+	(*IssuedCertificates)(nil),      // 9: cowstore.IssuedCertificates
+	(*ListRevocationsRequest)(nil),  // 10: cowstore.ListRevocationsRequest
+	(*RevocationList)(nil),          // 11: cowstore.RevocationList
+	(*IdentityList)(nil),            // 12: cowstore.IdentityList
+	(*Restriction)(nil),             // 13: cowstore.Restriction
+	(*Quota)(nil),                   // 14: cowstore.Quota
+	(*QuotaList)(nil),               // 15: cowstore.QuotaList
+	(*AuditRecord)(nil),             // 16: cowstore.AuditRecord
+	(*ListAuditRecordsRequest)(nil), // 17: cowstore.ListAuditRecordsRequest
+	(*AuditPage)(nil),               // 18: cowstore.AuditPage
+	(*AuditSequenceList)(nil),       // 19: cowstore.AuditSequenceList
+	nil,                             // 20: cowstore.IdentityList.KeptBytesByWriterEntry
 }
 var file_internal_model_protocol_access_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Grant.level:type_name -> cowstore.Grant.Level
 	1,  // 1: cowstore.User.grants:type_name -> cowstore.Grant
 	2,  // 2: cowstore.UserList.users:type_name -> cowstore.User
 	1,  // 3: cowstore.SetGrantRequest.grant:type_name -> cowstore.Grant
-	12, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
-	11, // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
-	19, // 6: cowstore.IdentityList.kept_bytes_by_writer:type_name -> cowstore.IdentityList.KeptBytesByWriterEntry
-	13, // 7: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
-	15, // 8: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
+	13, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
+	12, // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
+	20, // 6: cowstore.IdentityList.kept_bytes_by_writer:type_name -> cowstore.IdentityList.KeptBytesByWriterEntry
+	14, // 7: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
+	16, // 8: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -1308,16 +1414,16 @@ func file_internal_model_protocol_access_proto_init() {
 	if File_internal_model_protocol_access_proto != nil {
 		return
 	}
-	file_internal_model_protocol_access_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_model_protocol_access_proto_msgTypes[12].OneofWrappers = []any{}
-	file_internal_model_protocol_access_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[13].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_access_proto_rawDesc), len(file_internal_model_protocol_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

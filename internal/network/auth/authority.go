@@ -15,6 +15,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -44,11 +45,12 @@ func NewAuthority(clusterID string) (KeyPair, error) {
 		KeyUsage:              x509.KeyUsageCertSign,
 		BasicConstraintsValid: true,
 		IsCA:                  true,
-		MaxPathLenZero:        true,
+		MaxPathLen:            1,
 	}, nil)
 }
 
-// IssueCertificate creates a key and a certificate for peer. Only the server role may accept connections.
+// IssueCertificate creates a key and a certificate for peer. Only the server role may accept connections. authority is
+// the CA or an issuer, whose certificate then follows peer's.
 func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 	issuer, err := authority.parse()
 	if err != nil {
@@ -64,7 +66,11 @@ func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
 		template.DNSNames = []string{serverName}
 	}
-	return createKeyPair(template, &issuer)
+	issued, err := createKeyPair(template, &issuer)
+	if slices.Contains(issuer.Leaf.Subject.OrganizationalUnit, issuerUnit) {
+		issued.Certificate += authority.Certificate
+	}
+	return issued, err
 }
 
 func encodePeer(peer rpc.Peer) pkix.Name {

@@ -3,7 +3,9 @@ package auth
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"fmt"
 )
 
 // serverName is the DNS name in every server certificate and in no other. Clients ask for it at every address, so
@@ -16,9 +18,9 @@ func NewClientTLS(ca string, identity KeyPair) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM([]byte(ca)) {
-		return nil, errors.New("ca contains no PEM certificate")
+	roots, err := parseRoots(ca)
+	if err != nil {
+		return nil, err
 	}
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
@@ -32,12 +34,32 @@ func NewClientTLS(ca string, identity KeyPair) (*tls.Config, error) {
 	}, nil
 }
 
+// parseRoots lets a CA from before feature level 3 have issuers too, although its certificate allows none.
+func parseRoots(ca string) (*x509.CertPool, error) {
+	encoded, rest := pem.Decode([]byte(ca))
+	if encoded == nil {
+		return nil, errors.New("ca contains no PEM certificate")
+	}
+	roots := x509.NewCertPool()
+	for ; encoded != nil; encoded, rest = pem.Decode(rest) {
+		root, err := x509.ParseCertificate(encoded.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse ca: %w", err)
+		}
+		root.MaxPathLen, root.MaxPathLenZero = 1, false
+		roots.AddCert(root)
+	}
+	return roots, nil
+}
+
 // Verify checks that a server that trusts ca and has this machine's clock would accept p from a client.
 func (p KeyPair) Verify(ca string) error {
 	configuration, err := NewClientTLS(ca, p)
 	if err == nil {
+		issuers := x509.NewCertPool()
+		issuers.AppendCertsFromPEM([]byte(p.Certificate))
 		_, err = configuration.Certificates[0].Leaf.Verify(x509.VerifyOptions{
-			Roots: configuration.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+			Roots: configuration.RootCAs, Intermediates: issuers, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 		})
 	}
 	return err

@@ -109,8 +109,9 @@ func (c Credentials) enableReload(configuration *tls.Config) {
 	}
 }
 
-// ReplaceCertificate rewrites a user's or a node's configuration file with the key pair that issue obtains.
-func ReplaceCertificate(path string, issue func(Client) (auth.KeyPair, error)) error {
+// ReplaceCertificate rewrites a user's or a node's configuration file with the key pair that issue obtains. If
+// that also reports that the cluster allows issuers, a catalog replica's file loses the CA key.
+func ReplaceCertificate(path string, issue func(Client) (_ auth.KeyPair, allowsIssuers bool, _ error)) error {
 	var client Client
 	var document map[string]any
 	for _, destination := range []any{&client, &document} {
@@ -124,7 +125,10 @@ func ReplaceCertificate(path string, issue func(Client) (auth.KeyPair, error)) e
 	if client.Insecure {
 		return fmt.Errorf("configuration %s has insecure=true, and therefore no certificate", path)
 	}
-	issued, err := issue(client)
+	issued, allowsIssuers, err := issue(client)
+	if err == nil && allowsIssuers {
+		err = replaceCAKey(document, client.Credentials)
+	}
 	if err != nil {
 		return err
 	}

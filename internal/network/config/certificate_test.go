@@ -22,7 +22,7 @@ func TestRenewalKeepsAWorkingConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: "alice"})
 	require.NoError(t, err)
-	issue := func(Client) (auth.KeyPair, error) { return issued, nil }
+	issue := func(Client) (auth.KeyPair, bool, error) { return issued, true, nil }
 	target, link := filepath.Join(t.TempDir(), "alice.toml"), filepath.Join(t.TempDir(), "link.toml")
 	require.NoError(t, Save(target, Client{FormatVersion, []string{"127.0.0.1:1"}, "", Credentials{
 		ClusterID: "test", Name: "alice", Role: "user", CA: authority.Certificate, Key: "previous",

@@ -76,8 +76,7 @@ type Catalog struct {
 	MarkerDirectory string `toml:"marker_directory"`
 	// Rack makes the replica part of that rack's maintenance.
 	Rack string `toml:"rack,omitempty"`
-	// CAKey signs the certificates of new users, and renewals.
-	CAKey string `toml:"ca_key,omitempty" json:"-"`
+	Signer
 	Node
 	// Members are the replicas that existed when the file was issued, including this one.
 	Members []Member `toml:"members"`

@@ -18,9 +18,9 @@ const (
 	maxSequence   = 1<<priorityShift - 1
 )
 
-// originHeaderSize covers the role, the credential ID and the supported level. The name, the release and the host
-// follow, each after its length as a varint.
-const originHeaderSize = 1 + 8 + 4
+// originHeaderSize covers the role, the credential ID, the supported level and the rpc.Delegation. The name, the
+// release and the host follow, each after its length as a varint.
+const originHeaderSize = 1 + 8 + 4 + 4 + rpc.DelegationDigestSize
 
 func encodeRequestID(sequence uint32, priority flow.Priority) uint32 {
 	return uint32(priority)<<priorityShift | sequence
@@ -36,6 +36,8 @@ func prependOrigin(origin rpc.Peer, caller feature.Caller, body []byte) []byte {
 	encoded := append(make([]byte, 0, typicalOriginSize+len(body)), byte(origin.Role))
 	encoded = binary.LittleEndian.AppendUint64(encoded, origin.CredentialID)
 	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(caller.SupportedLevel))
+	encoded = binary.LittleEndian.AppendUint32(encoded, uint32(origin.Delegation.Issuer))
+	encoded = append(encoded, origin.Delegation.Digest[:]...)
 	for _, text := range [...]string{origin.Name, caller.Release, caller.Host} {
 		encoded = protowire.AppendString(encoded, text)
 	}
@@ -53,6 +55,9 @@ func openEnvelope(ctx context.Context, header frameHeader, body []byte) (context
 	}
 	envelope.Origin = &rpc.Peer{Role: rpc.Role(body[0]), CredentialID: binary.LittleEndian.Uint64(body[1:])}
 	caller := feature.Caller{Program: feature.Program{SupportedLevel: feature.Level(binary.LittleEndian.Uint32(body[9:]))}}
+	envelope.Origin.Delegation = rpc.Delegation{
+		Issuer: rpc.ReplicaID(binary.LittleEndian.Uint32(body[13:])), Digest: [rpc.DelegationDigestSize]byte(body[17:]),
+	}
 	body = body[originHeaderSize:]
 	for _, text := range [...]*string{&envelope.Origin.Name, &caller.Release, &caller.Host} {
 		var length int

@@ -33,6 +33,7 @@ func startLookupServer(t *testing.T, isSecure bool) *fixture {
 
 func TestForwardedRequestKeepsItsOriginAndPriority(t *testing.T) {
 	origin := rpc.Peer{Name: "artist", CredentialID: 1 << 60}
+	origin.Delegation = rpc.Delegation{Issuer: 1 << 30, Digest: [rpc.DelegationDigestSize]byte{1, 11: 2}}
 	caller := feature.Caller{Program: feature.Program{Release: "v9.0.0", SupportedLevel: 9}, Host: "192.0.2.7"}
 	for _, isSecure := range []bool{false, true} {
 		server := startLookupServer(t, isSecure)

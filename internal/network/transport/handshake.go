@@ -143,11 +143,11 @@ func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer
 			"has cluster_id=%q", s.socket.LocalAddr(), clusterID, hello.ClusterId)
 	}
 	if s.secure != nil {
-		certificates := s.secure.ConnectionState().PeerCertificates
-		if len(certificates) == 0 {
+		chains := s.secure.ConnectionState().VerifiedChains
+		if len(chains) == 0 {
 			return rpc.Peer{}, errcode.PermissionDenied.Errorf("the client presented no certificate")
 		}
-		return auth.DecodePeer(certificates[0])
+		return auth.DecodeChain(chains[0])
 	}
 	role, err := rpc.ParseRole(hello.Role)
 	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId, Kind: rpc.NodeKind(hello.Kind)}, err

@@ -97,7 +97,7 @@ func (c *cluster) startCatalog(name string, disk *storetest.Disk, members []cons
 		// A lease is renewed as often as in the runs on many machines.
 		initial.BlockSize, initial.LeaseTTL, initial.EpochInterval = blockSize, 30*time.Second, 2*time.Second
 		require.NoError(c.t, namespace.Initialize(c.ctx, state.NewDatabase(machine, state.NewLocalLog(machine)), initial))
-		require.NoError(c.t, consensus.Bootstrap(options, members))
+		require.NoError(c.t, consensus.Bootstrap(options, members, nil))
 	}
 	replica, err := consensus.Open(options)
 	require.NoError(c.t, err)

@@ -143,8 +143,10 @@ type Membership struct {
 	Witnesses []*Witness `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// A majority of the previous membership that acknowledges this entry is a majority of this one too (feature level 3).
 	KeepsMajorities bool `protobuf:"varint,4,opt,name=keeps_majorities,json=keepsMajorities,proto3" json:"keeps_majorities,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The rpc.ReplicaID of each replica that was removed at feature level 3 and is no member again, oldest first.
+	RemovedIds    []uint32 `protobuf:"fixed32,10,rep,packed,name=removed_ids,json=removedIds,proto3" json:"removed_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
@@ -203,6 +205,13 @@ func (x *Membership) GetKeepsMajorities() bool {
 		return x.KeepsMajorities
 	}
 	return false
+}
+
+func (x *Membership) GetRemovedIds() []uint32 {
+	if x != nil {
+		return x.RemovedIds
+	}
+	return nil
 }
 
 // Witness is a block server that a recovery asks for the highest committed entry. Its name identifies it.
@@ -1397,13 +1406,16 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12>\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
-	"membership\"\xbe\x01\n" +
+	"membership\"\xdf\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
 	"\amembers\x18\x02 \x03(\v2\x1a.cowstore.consensus.MemberR\amembers\x129\n" +
 	"\twitnesses\x18\x03 \x03(\v2\x1b.cowstore.consensus.WitnessR\twitnesses\x12)\n" +
-	"\x10keeps_majorities\x18\x04 \x01(\bR\x0fkeepsMajorities\"K\n" +
+	"\x10keeps_majorities\x18\x04 \x01(\bR\x0fkeepsMajorities\x12\x1f\n" +
+	"\vremoved_ids\x18\n" +
+	" \x03(\aR\n" +
+	"removedIds\"K\n" +
 	"\aWitness\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +

@@ -198,6 +198,9 @@ func (c *membershipChanger) proposeMembership(
 ) {
 	n := c.engine
 	next.KeepsMajorities = n.fence.level >= feature.Level3 && keepsMajorities(n.storage.membership, next)
+	if n.fence.level >= feature.Level3 {
+		next.RemovedIds = n.storage.membership.ListRemovedBefore(next)
+	}
 	change := &raftpb.ConfChange{Type: &changeType, NodeId: &raftID, Context: consensuspb.MustMarshal(next)}
 	proposal := Proposal{Command: consensuspb.MustMarshal(change), Complete: func(_ any, err error) {
 		if err != nil {

@@ -7,7 +7,11 @@ import (
 )
 
 // pollExchange sends and answers the polls by which replicas compare their disks (R14).
-type pollExchange struct{ engine *Engine }
+type pollExchange struct {
+	engine *Engine
+	// reported is the newest membership in any reply, or nil.
+	reported *consensuspb.Membership
+}
 
 // sendPolls polls the members and the configured peers, which may know a newer membership.
 func (x *pollExchange) sendPolls(membership *consensuspb.Membership, poll *consensuspb.Poll) {
@@ -60,6 +64,7 @@ func (x *pollExchange) pollForReplacement() {
 
 func (x *pollExchange) handlePollReply(p *peer, reply *consensuspb.PollReply) {
 	n := x.engine
+	x.observeMembership(reply.Membership)
 	switch {
 	case n.recovery != nil:
 		n.recovery.recordPollReply(p, reply)
