@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -17,7 +19,7 @@ func (f *File) isSerializable() bool {
 	// The combiner would wait behind a turn that the transaction holds.
 	t, base := f.transaction, f.base.File
 	return t.lease.Level >= feature.Level3 && t.turns.stopExtending == nil &&
-		f.options.expectedVersion == Version(base.Version) && uint64(f.writer.Size()) == base.Root.GetSize()
+		f.options.expectedVersion == Version(base.Version)
 }
 
 // commitSerially commits the only operation of a transaction, an edit with the Rebase option. If that loses to another
@@ -35,7 +37,7 @@ func (t *Transaction) commitSerially(ctx context.Context, file *File) (CommitRes
 	if err != nil && !errors.Is(err, errcode.LimitExceeded) {
 		return CommitResult{}, file.describeFlushError(ctx, err)
 	}
-	if err != nil || len(patch.Changes) > protocol.MaxSerialChangeCount || patch.MinimumSize != patch.Size {
+	if err != nil || proto.Size(patch) > maxMergeRequestSize {
 		return t.commitInTurn(ctx, file)
 	}
 	t.releaseCommitPermit()

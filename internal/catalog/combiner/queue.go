@@ -16,8 +16,8 @@ const (
 	// maxBatchLength bounds the time that one log entry occupies the state machine.
 	maxBatchLength = 1024
 	maxQueueLength = 16 * maxBatchLength
-	// maxSerialChangeCount bounds the changes of a batch of serial patches, so that their nodes fit in one put.
-	maxSerialChangeCount = 2 * protocol.MaxSerialChangeCount
+	// maxSerialChangeCount bounds the changes of a batch of several serial patches, so that their nodes fit in one put.
+	maxSerialChangeCount = 32
 )
 
 // patch is one Merge request. Its file's goroutine owns it until answered is closed.
@@ -130,7 +130,7 @@ func (q *fileQueues) takeBatch(path string, undecided []*patch) []*patch {
 			changeCount += max(len(next.request.Changes), 1)
 		}
 		transaction := next.request.Attempt.Transaction
-		if len(batch) == maxBatchLength || changeCount > maxSerialChangeCount || transactions[transaction] {
+		if len(batch) == maxBatchLength || len(batch) > 0 && changeCount > maxSerialChangeCount || transactions[transaction] {
 			remaining = append(remaining, next)
 			continue
 		}

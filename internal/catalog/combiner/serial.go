@@ -7,7 +7,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -20,12 +19,8 @@ func (s *Service) validateSerialPatch(ctx context.Context, request *protocol.Mer
 	switch {
 	case request.Serial == nil:
 		return nil
-	case request.AllowsGrowth || request.MinimumSize != request.Size:
-		return errcode.InvalidArgument.Errorf("serial patch for %q allows growth or changes the size", request.Path)
-	}
-	if err := limits.Check("number of changes in a serial patch",
-		len(request.Changes), protocol.MaxSerialChangeCount); err != nil {
-		return err
+	case request.AllowsGrowth:
+		return errcode.InvalidArgument.Errorf("serial patch for %q has allows_growth", request.Path)
 	}
 	return s.options.Database.RequireLevel(ctx, feature.Level3, "a serial patch")
 }

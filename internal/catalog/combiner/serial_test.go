@@ -5,15 +5,19 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -138,5 +142,60 @@ func TestMergeWaitsForOneBatchOfRebasedEdits(t *testing.T) {
 		mergeBlock(t, client, 61, patchA)
 		require.Less(t, time.Since(startTime), 2*foldDuration, "virtual time")
 		require.NoError(t, errors.Join(waitForRebases()...))
+	})
+}
+
+func TestRebasedTruncationGetsItsOwnBatch(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		waitForEdits := startRebases(t, client, 0, 1, 2)
+		truncation, file := client.BeginEdit("/a", 3, patchA, cowstore.Rebase())
+		require.NoError(t, file.Truncate(4*blockSize))
+		client.CommitEdit("/a", 0, original[:blockSize])
+		waitForTruncation := clienttest.StartCommits(t, truncation)
+		synctest.Wait()
+		release()
+		require.NoError(t, errors.Join(append(waitForEdits(), waitForTruncation()...)...))
+		require.Zero(t, client.Link.TakeCallCounts()["WaitForTurn"])
+		client.RequireContent("/a",
+			clienttest.GenerateBlocks(10, 1), clienttest.GenerateBlocks(11, 1), clienttest.GenerateBlocks(12, 1), patchA)
+	})
+}
+
+// Each put of the writer outlasts a turn, and another writer changes each of its leaves meanwhile.
+func TestLargeRebasedEditCommitsOverASlowLink(t *testing.T) {
+	const leafCount = 40
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		client.CommitEdit("/a", leafCount*tree.MaxFanout, patchA)
+		writeLeaves := func(writer *clienttest.Client, blockIndex int, content []byte) error {
+			transaction, file := writer.BeginEdit("/a", blockIndex, content, cowstore.Rebase())
+			for leaf := range leafCount {
+				_, err := file.WriteAt(content, int64(leaf*tree.MaxFanout+blockIndex)*blockSize)
+				require.NoError(t, err)
+			}
+			_, err := transaction.Commit(t.Context())
+			return err
+		}
+		slow, isDone := cluster.Dial(t, cowstore.WithTimeout(10*protocol.MaxTurnDuration)), atomic.Bool{}
+		slow.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			time.Sleep(protocol.MaxTurnDuration + time.Second)
+			return deliver()
+		})
+		var other sync.WaitGroup
+		other.Go(func() {
+			for seed := byte(10); !isDone.Load(); seed++ {
+				assert.NoError(t, writeLeaves(client, 1, clienttest.GenerateBlocks(seed, 1)))
+				time.Sleep(7 * time.Second)
+			}
+		})
+		err := writeLeaves(slow, 0, patchB)
+		isDone.Store(true)
+		other.Wait()
+		require.NoError(t, err)
+		reader, actual := client.MustOpen("/a"), make([]byte, blockSize)
+		defer reader.Close()
+		_, err = reader.ReadAt(actual, (leafCount-1)*tree.MaxFanout*blockSize)
+		require.NoError(t, err)
+		require.Equal(t, patchB, actual)
 	})
 }

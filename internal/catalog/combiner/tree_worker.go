@@ -46,7 +46,7 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 	var firstFolded *protocol.FoldRequest_Patch
 	var serialPatches []*protocol.MergeRequest
 	for index, next := range request.Patches {
-		if firstFolded != nil && (next.IsIsolated || firstFolded.IsIsolated) {
+		if firstFolded != nil && (isIsolated(next) || isIsolated(firstFolded)) {
 			continue
 		}
 		outcome := response.Outcomes[index]
@@ -72,21 +72,33 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 	return response
 }
 
+// isIsolated reports whether a patch is folded with no other.
+func isIsolated(candidate *protocol.FoldRequest_Patch) bool {
+	request := candidate.Request
+	isResizing := request.Size != candidate.Base.GetSize() || request.MinimumSize != request.Size
+	return candidate.IsIsolated || request.Serial != nil && isResizing
+}
+
 // flushFold sets the roots in response. serialPatches are all of the folded patches, or none.
 func flushFold(
 	ctx context.Context, fold *content.Fold, serialPatches []*protocol.MergeRequest, response *protocol.FoldResponse,
 ) (err error) {
-	if len(serialPatches) == 0 {
-		response.Root, err = fold.Flush(ctx)
+	roots := make([]*protocol.Root, 1)
+	if len(serialPatches) > 1 {
+		roots, err = fold.FlushVersions(ctx, serialPatches)
+	} else {
+		roots[0], err = fold.Flush(ctx)
+	}
+	if err != nil {
 		return err
 	}
-	roots, err := fold.FlushVersions(ctx, serialPatches)
+	response.Root = roots[len(roots)-1]
 	for _, outcome := range response.Outcomes {
-		if outcome.IsFolded && err == nil {
-			outcome.Root, response.Root, roots = roots[0], roots[0], roots[1:]
+		if outcome.IsFolded && len(serialPatches) > 0 {
+			outcome.Root, roots = roots[0], roots[1:]
 		}
 	}
-	return err
+	return nil
 }
 
 func (w *treeWorker) startFold(
@@ -116,10 +128,6 @@ func applyPatch(
 	}
 	if err := base.VerifyChecksum(request.BaseVersion, request.BaseChecksum); err != nil {
 		return 0, err
-	}
-	if request.Serial != nil && request.Size != base.Size {
-		return 0, errcode.InvalidArgument.Errorf("serial patch for %q has size=%d, and its base has size=%d",
-			path, request.Size, base.Size)
 	}
 	if appendShift, err = fold.Apply(ctx, base, request); err != nil {
 		return 0, fmt.Errorf("merge into %q: %w", path, err)

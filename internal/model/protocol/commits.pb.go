@@ -1159,8 +1159,7 @@ func (x *MergeRequest) GetSerial() *SerialPatch {
 	return nil
 }
 
-// SerialPatch describes a patch that keeps the size, and has at most MaxSerialChangeCount changes. Durations are in
-// nanoseconds.
+// SerialPatch describes a patch without allows_growth. Durations are in nanoseconds.
 type SerialPatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A patch that is still queued after this time is refused: as locked if the queue has advanced, and else as stale.

@@ -88,10 +88,11 @@ const (
 )
 
 // ComputeCredits returns the lane and the cost of a forwarded request. The cost is 0 for ForwardLongPoll, and for a
-// serial patch, which waits in order as a request for a turn does.
+// small serial patch, which waits in order as a request for a turn does.
 func ComputeCredits(method *rpc.Descriptor, body []byte) (lane Lane, cost int64) {
 	switch cost = 1 + int64(len(body))/bytesPerCredit; {
-	case GetForwardingClass(method) == ForwardLongPoll, method == Merge.Descriptor && isSerialPatch(body):
+	case GetForwardingClass(method) == ForwardLongPoll,
+		method == Merge.Descriptor && len(body) < minBulkSize && isSerialPatch(body):
 		return WriteLane, 0
 	case IsServedByFollowers(method):
 		return ReadLane, cost
