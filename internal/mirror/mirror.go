@@ -76,6 +76,8 @@ type Mirror struct {
 	failureTime time.Duration
 	// planned is the last step, or nil.
 	planned *step
+	// denialCounts has the steps that each snapshot of the source has failed for lack of a grant.
+	denialCounts map[uint64]int
 	// snapshotCopies is the last list of the destination's snapshots.
 	snapshotCopies   []*protocol.Snapshot
 	copiesExpiryTime time.Duration
@@ -124,7 +126,7 @@ func New(source, destination *Cluster, options Options) (*Mirror, error) {
 		options: options, scheduler: source.scheduler, source: source, destination: destination,
 		destinationTree: &treeReader{cluster: destination, root: root},
 		stagingPath:     protocol.GetMirrorStagingPath(root), operationLimit: limits.MaxOperationsPerMirrorCommit,
-		partSize: defaultPartSize,
+		partSize: defaultPartSize, denialCounts: map[uint64]int{},
 	}
 	m.stepPath, m.workerID = path.Join(m.stagingPath, "step"), m.drawIdentifier()
 	m.copier = familycopy.NewCopier(m.scheduler, source.blocks, destination.blocks,
@@ -251,14 +253,14 @@ func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDo
 	if state.Target == nil {
 		return m.runIdlePhase(ctx, state, isOwn, goal.Revision)
 	}
-	if err = m.runStep(outage.NewContext(ctx, m.destination.outage), state); err == nil {
+	if err = m.runStep(outage.NewContext(ctx, m.destination.outage), state, isOwn); err == nil {
 		m.stepCount.Add(1)
 		return false, nil
 	}
 	return false, m.recoverStep(ctx, state, err)
 }
 
-func (m *Mirror) runStep(ctx context.Context, state *protocol.MirrorState) (err error) {
+func (m *Mirror) runStep(ctx context.Context, state *protocol.MirrorState, isOwn bool) (err error) {
 	startTime := m.scheduler.Now()
 	if m.planned == nil {
 		if m.planned, err = m.planStep(ctx, state); err != nil {
@@ -266,7 +268,7 @@ func (m *Mirror) runStep(ctx context.Context, state *protocol.MirrorState) (err 
 		}
 	}
 	plannedTime := m.scheduler.Now()
-	stagedTime, err := m.planned.runTasks(ctx, state)
+	stagedTime, err := m.planned.runTasks(ctx, state, isOwn)
 	if err == nil {
 		m.options.Logger.Debug("published a step", "entry_count", len(m.planned.pairs), "task_count", len(m.planned.tasks),
 			"plan_time", plannedTime-startTime, "transfer_time", stagedTime-plannedTime,
@@ -311,6 +313,11 @@ func (m *Mirror) recoverStep(ctx context.Context, state *protocol.MirrorState, c
 		}
 	case failure.view.Snapshot == 0:
 		next.RequiresSnapshot = true
+	case errors.Is(failure, errcode.PermissionDenied):
+		// Its directory may have left the grants during the step, and may come back.
+		if m.denialCounts[failure.view.Snapshot]++; m.denialCounts[failure.view.Snapshot] == maxDenialCount {
+			m.options.Logger.Warn("skipping a snapshot that the mirror may not read", "error", failure)
+		}
 	case !errors.Is(failure, errcode.Stale):
 		return cause
 	}
@@ -344,27 +351,27 @@ func (m *Mirror) commitOperations(
 	}
 	defer transaction.Abandon()
 	m.writtenState = nil
-	if err = m.commitTransaction(ctx, transaction, operations, update); err == nil {
+	if _, err = m.commitTransaction(ctx, transaction, operations, update); err == nil {
 		m.writtenState = update.State
 	}
 	return err
 }
 
-// commitTransaction returns errSuperseded if the row does not have the generation of update.
+// commitTransaction returns the entry of each operation, or errSuperseded if the row has another generation.
 func (m *Mirror) commitTransaction(
 	ctx context.Context, transaction *session.Transaction, operations []*protocol.Operation, update *protocol.MirrorUpdate,
-) error {
+) ([]*entry, error) {
 	update.Path = m.options.Path
-	_, err := submitAttempt(ctx, m.destination, transaction, protocol.Commit,
+	result, err := submitAttempt(ctx, m.destination, transaction, protocol.Commit,
 		func(request *protocol.CommitRequest) *protocol.CommitRequest {
 			request.Operations, request.Mirror = operations, update
 			return request
 		})
 	switch {
 	case err == nil:
-		return nil
+		return result.Files, nil
 	case errors.Is(err, errcode.Conflict):
-		return cmp.Or(m.checkGeneration(ctx, update.Generation), fmt.Errorf("%w: %w", errOperationConflict, err))
+		return nil, cmp.Or(m.checkGeneration(ctx, update.Generation), fmt.Errorf("%w: %w", errOperationConflict, err))
 	}
-	return fmt.Errorf("destination: %w", err)
+	return nil, fmt.Errorf("destination: %w", err)
 }

@@ -77,7 +77,7 @@ func (s *step) createSeed(ctx context.Context, generation uint64, part tree.Root
 	}
 	write := &protocol.Operation{Path: seedPath, Kind: &protocol.Operation_Write{Write: newWrite(empty.Encode(), nil)}}
 	update := &protocol.MirrorUpdate{Generation: generation}
-	err = s.commitTransaction(ctx, transaction, []*protocol.Operation{write}, update)
+	_, err = s.commitTransaction(ctx, transaction, []*protocol.Operation{write}, update)
 	if errors.Is(err, errOperationConflict) {
 		return nil
 	}

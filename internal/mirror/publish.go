@@ -221,7 +221,7 @@ func (p *publisher) findContents(ctx context.Context, pairs []entryPair) (map[st
 		}
 	}
 	for isRetry := false; ; isRetry = true {
-		files, err := p.destinationTree.findPaths(ctx, paths)
+		files, err := p.knownFiles.findPaths(ctx, paths)
 		isListed := map[*fileContent]bool{}
 		missing := slices.DeleteFunc(slices.Clone(contents), func(needed *fileContent) bool {
 			file, wasListed := files[p.getContentPath(needed)], isListed[needed]

@@ -334,3 +334,17 @@ func TestDestinationsQuotaBoundsTheMirror(t *testing.T) {
 		}
 	})
 }
+
+func TestSnapshotThatTheMirrorMayNotReadIsSkipped(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		f.source.setGrant(protocol.Grant_READ, outsidePath+"/public")
+		f.source.client.PutFile(outsidePath+"/public/file", nil)
+		f.source.createSnapshot(outsidePath, "partly-readable")
+		f.source.renameEntry(outsidePath, showPath+"/arrived")
+		_, err := f.tryMirror(Options{})
+		require.NoError(t, err)
+		require.Empty(t, f.destination.describeSnapshots())
+		f.destination.client.RequireContent(showPath + "/arrived/public/file")
+		require.Equal(t, "current", f.getStatus().State)
+	})
+}

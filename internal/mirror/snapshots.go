@@ -16,6 +16,9 @@ import (
 // positionPrefix begins the names of the snapshots that mirrors take for themselves, and that none copies.
 const positionPrefix = ".mirror-"
 
+// maxDenialCount failures show that a snapshot was taken at a path which the grants cover only in part.
+const maxDenialCount = 3
+
 // getPositionPrefix begins the names of this mirror's own snapshots.
 func (m *Mirror) getPositionPrefix() string {
 	digest := sha256.Sum256([]byte(m.destination.id))
@@ -103,7 +106,7 @@ func (m *Mirror) compareSnapshots(
 		case ownNames[name]:
 			return survey, &ConflictError{original.Path, fmt.Sprintf(
 				"%q in the destination has a snapshot %q that the mirror did not create", original.Path, original.Name)}
-		default:
+		case m.denialCounts[original.Id] < maxDenialCount:
 			survey.missing = append(survey.missing, described)
 		}
 	}

@@ -3,8 +3,12 @@ package mirror
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -93,7 +97,7 @@ func (m *Mirror) measureBacklog(ctx context.Context, state *protocol.MirrorState
 			oldestTime = min(changes.firstTime, changes.now-1)
 		}
 	}
-	for _, missing := range snapshots.missing {
+	for _, missing := range state.Snapshots {
 		oldestTime = min(oldestTime, missing.CreatedTime)
 	}
 	status.LagSeconds = time.Duration(changes.now - oldestTime).Seconds()
@@ -105,12 +109,19 @@ func (m *Mirror) measureBacklog(ctx context.Context, state *protocol.MirrorState
 }
 
 // planPendingStep is planStep that reads the position again if a running mirror has removed it meanwhile, and otherwise
-// does without it.
+// does without it. It drops the snapshots that it cannot read.
 func (m *Mirror) planPendingStep(ctx context.Context, state *protocol.MirrorState) (*step, error) {
 	for {
 		planned, err := m.planStep(ctx, state)
-		if !isViewError(err) || state.Position.View == nil {
+		failure, _ := errors.AsType[*viewError](err)
+		if failure == nil {
 			return planned, err
+		}
+		if !proto.Equal(failure.view, state.Position.View) {
+			state.Snapshots = slices.DeleteFunc(state.Snapshots, func(snapshot *protocol.MirrorSnapshot) bool {
+				return snapshot.SourceId == failure.view.Snapshot
+			})
+			continue
 		}
 		current, err := m.readState(ctx)
 		if err != nil {

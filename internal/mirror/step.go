@@ -24,7 +24,10 @@ type step struct {
 	// The tasks from independentTaskCount on wait for the others.
 	tasks                []task
 	independentTaskCount int
-	pins                 []*session.Pin
+	// existingPaths are those of the contents that need no task.
+	existingPaths []string
+	knownFiles    *fileCache
+	pins          []*session.Pin
 }
 
 func (m *Mirror) newSourceReader(view *protocol.View) *treeReader {
@@ -39,6 +42,7 @@ func (m *Mirror) newSnapshotReader(snapshot *protocol.MirrorSnapshot) *treeReade
 // planStep takes a state with a target, whose view is nil for the present. The caller releases the result.
 func (m *Mirror) planStep(ctx context.Context, state *protocol.MirrorState) (*step, error) {
 	s := &step{Mirror: m, phase: state.Phase, target: m.newSourceReader(state.Target.View)}
+	s.knownFiles = &fileCache{reader: m.destinationTree, files: map[string]*entry{}}
 	// A pin keeps a snapshot that expires or is removed during the step.
 	s.pinSnapshot(state.Position.GetView().GetSnapshot())
 	s.pinSnapshot(state.Target.View.GetSnapshot())
@@ -59,6 +63,11 @@ func (m *Mirror) planStep(ctx context.Context, state *protocol.MirrorState) (*st
 	if err != nil {
 		s.releasePins()
 		return nil, err
+	}
+	for _, needed := range s.contents.byRoot {
+		if needed.existingPath != "" {
+			s.existingPaths = append(s.existingPaths, needed.existingPath)
+		}
 	}
 	s.tasks, s.independentTaskCount = listTasks(s.families)
 	return s, nil

@@ -24,8 +24,7 @@ import (
 const (
 	// A task is one family, or several whose estimated sizes add up to at most maxTaskSize.
 	maxTaskSize = 8 << 20
-	// These are the estimated sizes of a patch, and the least of any content, which stands for its requests.
-	patchSize      = 256 << 10
+	// minContentSize stands for the requests of a small content. A patch is estimated at one block.
 	minContentSize = 64 << 10
 	// maxOperationsPerStagingCommit keeps each such commit short.
 	maxOperationsPerStagingCommit = 4096
@@ -100,7 +99,7 @@ func bundleFamilies(families [][]*fileContent) (tasks []task) {
 func estimateSize(family []*fileContent) (size int64) {
 	var largestSize int64
 	for _, needed := range family {
-		if size += min(max(needed.root.Size, minContentSize), patchSize); needed.relatives == nil {
+		if size += max(min(needed.root.Size, int64(needed.root.BlockSize)), minContentSize); needed.relatives == nil {
 			largestSize = max(largestSize, needed.root.Size)
 		}
 	}
@@ -173,7 +172,7 @@ func (s *step) prepareTransfers(
 			paths = append(paths, member.path)
 		}
 	}
-	files, err := s.destinationTree.findPaths(ctx, paths)
+	files, err := s.knownFiles.findPaths(ctx, paths)
 	isLast = true
 	for _, family := range current.families {
 		var missing []*fileContent
@@ -301,7 +300,13 @@ func (s *step) runTransfers(
 		return err
 	}
 	update := &protocol.MirrorUpdate{Generation: generation}
-	return s.commitTransaction(ctx, transaction, slices.Concat(operations...), update)
+	writes := slices.Concat(operations...)
+	files, err := s.commitTransaction(ctx, transaction, writes, update)
+	for index, file := range files {
+		file.ExtendedAttributes = writes[index].Attributes.SetExtendedAttributes
+	}
+	s.knownFiles.addFiles(files)
+	return err
 }
 
 func allocateFamilies(transaction *session.Transaction, transfers []*familyTransfer) ([]block.FamilyID, error) {

@@ -32,29 +32,50 @@ type stepWorker struct {
 	failure     error
 }
 
-// runTasks succeeds once this worker has published the step. It returns when all tasks were finished.
-func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState) (stagedTime time.Duration, _ error) {
+// runTasks succeeds once this worker has published the step. It returns when all tasks were finished. isOwn means that
+// this worker has just begun the step.
+func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState, isOwn bool) (time.Duration, error) {
 	w := &stepWorker{
 		step: s, state: state, group: sched.NewGroup(s.scheduler, 0), changed: sched.NewSignal(),
 		running: map[uint32]*atomic.Int64{},
 	}
+	clear(s.knownFiles.files)
 	ctx, cancel := context.WithCancel(ctx)
-	err := w.claimTasks(ctx)
+	if isOwn {
+		w.group.Go(func() error { return s.prefetchExistingFiles(ctx) })
+		// No other worker can have a claim yet, so waiting for these would only add a round trip.
+		for index := range min(w.countAffordableTasks(0, 0), s.independentTaskCount) {
+			w.startStaging(ctx, uint32(index))
+		}
+	}
+	err := w.claimTasks(ctx, isOwn && len(s.tasks) == 0)
 	cancel()
-	_ = w.group.Wait() // Each task has stored its error.
+	_ = w.group.Wait() // Each task has stored its error, and a prefetch may fail.
 	if s.pendingBytes.Store(0); w.isPublished {
 		return w.stagedTime, nil
 	}
 	return 0, err
 }
 
-func (w *stepWorker) claimTasks(ctx context.Context) error {
-	var nextTask uint32
+// claimTasks publishes without a claim if isSoleWorker, or once this worker has run every task.
+func (w *stepWorker) claimTasks(ctx context.Context, isSoleWorker bool) error {
+	var nextTask, finishedCount int
 	isPublishing := false
+	startPublishing := func() {
+		if !isPublishing {
+			isPublishing, w.stagedTime = true, w.scheduler.Now()
+			w.startTask(func() error { return (&publisher{step: w.step, state: w.state}).publishStep(ctx) },
+				func() { w.isPublished = true })
+		}
+	}
 	for {
 		request, isOver, err := w.newClaimRequest(nextTask)
 		if isOver {
 			return err
+		}
+		finishedCount += len(request.FinishedTasks)
+		if isSoleWorker || finishedCount > 0 && finishedCount == len(w.tasks) {
+			startPublishing()
 		}
 		claim, err := catalogclient.Call(ctx, w.destination.catalog, protocol.ClaimMirrorTasks, request)
 		switch {
@@ -64,42 +85,45 @@ func (w *stepWorker) claimTasks(ctx context.Context) error {
 		case claim.Generation != w.state.Generation:
 			return errSuperseded
 		case claim.IsCoordinator:
-			isPublishing, w.stagedTime = true, w.scheduler.Now()
-			w.startTask(func() error { return (&publisher{step: w.step, state: w.state}).publishStep(ctx) },
-				func() { w.isPublished = true })
+			startPublishing()
 		}
 		for _, index := range claim.Tasks {
 			w.startStaging(ctx, index)
 		}
-		nextTask = claim.NextTask
+		nextTask = int(claim.NextTask)
 		if w.scheduler.Wait(ctx, w.changed, claimInterval); ctx.Err() != nil {
 			return ctx.Err()
 		}
 	}
 }
 
-// newClaimRequest asks for as many tasks from nextTask on as keep the buffer full, so that other workers get the rest.
-func (w *stepWorker) newClaimRequest(nextTask uint32) (_ *protocol.ClaimMirrorTasksRequest, isOver bool, _ error) {
+func (w *stepWorker) newClaimRequest(nextTask int) (_ *protocol.ClaimMirrorTasksRequest, isOver bool, _ error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request := &protocol.ClaimMirrorTasksRequest{
-		Path: w.options.Path, Phase: w.phase, Worker: w.workerID, TaskCount: uint32(len(w.tasks)),
-		RunningTasks: slices.Sorted(maps.Keys(w.running)), FinishedTasks: w.finished,
-		DependentTaskCount: uint32(len(w.tasks) - w.independentTaskCount),
-	}
-	w.finished = nil
 	var claimedBytes int64
 	for _, remaining := range w.running {
 		claimedBytes += max(remaining.Load(), minContentSize)
 	}
 	w.pendingBytes.Store(claimedBytes)
-	for index := int(nextTask); claimedBytes < w.options.BufferSize; index++ {
-		if request.RequestedCount++; index >= len(w.tasks) {
+	request := &protocol.ClaimMirrorTasksRequest{
+		Path: w.options.Path, Phase: w.phase, Worker: w.workerID, TaskCount: uint32(len(w.tasks)),
+		DependentTaskCount: uint32(len(w.tasks) - w.independentTaskCount),
+		RunningTasks:       slices.Sorted(maps.Keys(w.running)), FinishedTasks: w.finished,
+		RequestedCount: uint32(w.countAffordableTasks(nextTask, claimedBytes)),
+	}
+	w.finished = nil
+	return request, w.isPublished || w.failure != nil, w.failure
+}
+
+// countAffordableTasks returns how many tasks from nextTask on fill the buffer, so that other workers get the rest.
+func (w *stepWorker) countAffordableTasks(nextTask int, claimedBytes int64) (count int) {
+	for index := nextTask; claimedBytes < w.options.BufferSize; index++ {
+		if count++; index >= len(w.tasks) {
 			break
 		}
 		claimedBytes += w.tasks[index].size
 	}
-	return request, w.isPublished || w.failure != nil, w.failure
+	return count
 }
 
 func (w *stepWorker) startStaging(ctx context.Context, index uint32) {
