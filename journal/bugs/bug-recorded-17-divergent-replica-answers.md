@@ -18,3 +18,7 @@ It passed the script, because the catalog waited. It was undone. With an empty c
 2.7 to 2.9 s, against 0.56 to 0.63 s for v0.2.0 (three runs each, on a busy 32-core VM), which breaks O1. That wait is one pass, so it grows
 with the state. One divergent follower also stops a majority of two, and damage after the pass is still served until the next one.
 Only a second replica's result for every request would close the bug, and a catalog of one replica has none.
+
+**Considered again for level 3, and not built.** No format proves a row's absence to one replica cheaply. A hash tree over the keys would, at a path of hashes for each lookup and each
+write, on the paths that are furthest from their targets. A chain of each row to its successor needs a seek for each miss and a second write for each insertion. Checksums for the
+counters would cover under 100 bytes of a state of gigabytes, and add a CRC to each of the several that a commit reads or writes.

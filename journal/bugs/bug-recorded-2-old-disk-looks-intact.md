@@ -10,3 +10,7 @@ Every surviving byte equals that of a run in which the commit was never sent, an
 storing each commit on the witnesses before acknowledging it tells them apart, and then the catalog cannot commit without block
 servers (C10). The loss needs a majority of old or lost disks, and is bounded by the witnesses' last record, normally 1 s. The
 simulation's injector therefore still avoids that case.
+
+**Considered again for level 3.** A restarted catalog now needs its witnesses (recovery-8), but a running one still commits without them. Storing each round of the log on a
+majority of them before the acknowledgement would close the bug. It adds a round trip and an fsync on a busy hard disk to every commit, and stops commits with the block servers. Sending
+each round without waiting would shrink the second to that round trip, at up to 500 more fsyncs a second on 15 disks that serve 100 to 200. Neither was built.

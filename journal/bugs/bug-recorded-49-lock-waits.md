@@ -14,3 +14,13 @@ Shared locks are only in memory, so a new leader cannot know which files a silen
 A new tester, a model, got `EDEADLK` for a cycle on one mount and on two, and none after six waits that a signal had ended.
 
 A second reader, a model, saw no false `EDEADLK` on two mounts with 12 waits that a signal interrupted, ordered POSIX locks, threads with open file description locks, and three SQLite writers.
+
+**Considered again for level 3, and not built.** Each of these logs a superset of a holder's shared locks, so that a new leader waits only for the holders of the requested file.
+
+| what is logged | cost | a dead client still delays every file if |
+| --- | --- | --- |
+| each file, at a lease's first shared lock on it | an entry for each open of a new file by HDF5: 1,570 a second in [the benchmark](../locks.md) | never |
+| the first 16 such files of a lease, then "any" | up to 17 entries for each lease | it has read more files, as every render node has |
+| a holder's files once it has been silent for 3 s | a second state of registration | it died with the leader, or just before |
+
+Only the first closes the bug, and it makes readers write the log. The delay loses nothing, and `lease end` ends it.

@@ -15,8 +15,9 @@ processes served until one did. They cannot tell that from a restart of the cata
 | Elect a leader, and refuse only commits | Rejected. Its reads are wrong answers, and every commit pays for the check |
 | Wait for a majority of the witnesses, without a timeout | Chosen. It removes two timeouts, and is what a rebooted catalog already does |
 
-A process also passes when it hears a leader or a candidate, because that one has passed. Without the candidate, a restarted replica with the longest
-log and a running one that is behind could elect nobody (`TestRestartedReplicaNeedsNoWitnessBesideARunningOne`). A heartbeat finds a witness at a
+A process also passes when it hears a leader, or a member whose poll reply says that it has passed. Without the second, a restarted replica with the longest
+log and a running one that is behind could elect nobody (`TestRestartedReplicaNeedsNoWitnessBesideARunningOne`). A request for a vote served for that at
+first, but a replica that knows that it lacks a witnessed entry sends none. A heartbeat finds a witness at a
 new address. A refused `trust-disk` used to end the check, and no longer does.
 
 **Cost.** If every running replica has restarted while half or more of the witnesses are down or empty, the catalog waits, where it used to serve

@@ -741,6 +741,8 @@ type PollReply struct {
 	IsStale bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// The last membership in the sender's log, committed or not. Releases before feature level 3 omit it.
 	LastMembership *Membership `protobuf:"bytes,8,opt,name=last_membership,json=lastMembership,proto3" json:"last_membership,omitempty"`
+	// The sender's process knows that no restore had replaced its catalog when it started. v0.3.0 omits it.
+	IsEraConfirmed bool `protobuf:"varint,9,opt,name=is_era_confirmed,json=isEraConfirmed,proto3" json:"is_era_confirmed,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -829,6 +831,13 @@ func (x *PollReply) GetLastMembership() *Membership {
 		return x.LastMembership
 	}
 	return nil
+}
+
+func (x *PollReply) GetIsEraConfirmed() bool {
+	if x != nil {
+		return x.IsEraConfirmed
+	}
+	return false
 }
 
 type Ping struct {
@@ -1461,7 +1470,7 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1e\n" +
 	"\vold_raft_id\x18\x02 \x01(\x06R\toldRaftId\x12\x1e\n" +
-	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xb2\x02\n" +
+	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xdc\x02\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1473,7 +1482,8 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
 	"\bis_stale\x18\a \x01(\bR\aisStale\x12G\n" +
-	"\x0flast_membership\x18\b \x01(\v2\x1e.cowstore.consensus.MembershipR\x0elastMembership\"t\n" +
+	"\x0flast_membership\x18\b \x01(\v2\x1e.cowstore.consensus.MembershipR\x0elastMembership\x12(\n" +
+	"\x10is_era_confirmed\x18\t \x01(\bR\x0eisEraConfirmed\"t\n" +
 	"\x04Ping\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x122\n" +
 	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\x12\x1b\n" +

@@ -12,8 +12,7 @@ import (
 // has replaced its catalog meanwhile. Either stores its era on a majority of the witnesses, so silence proves nothing.
 type eraCheck struct {
 	engine *Engine
-	// isConfirmed is set by a majority of the witnesses, by a recovery, or by a leader or candidate, whose own check
-	// has ended.
+	// isConfirmed is set by a majority of the witnesses, by a recovery, or by a member whose own check has ended.
 	isConfirmed bool
 	// hasRecord is keyed by name, and isCallPending by address.
 	hasRecord, isCallPending map[string]bool
@@ -25,6 +24,7 @@ func newEraCheck(engine *Engine) eraCheck {
 	return eraCheck{engine: engine, hasRecord: map[string]bool{}, isCallPending: map[string]bool{}}
 }
 
+// pollWitnesses is repeated while there is no leader, also after the check, so that witnessedEnd stays current.
 func (c *eraCheck) pollWitnesses() {
 	for _, witness := range c.engine.storage.getCommittedMembership().GetWitnesses() {
 		c.pollWitness(BlockServer{Name: witness.Name, Address: witness.Address})
@@ -33,8 +33,7 @@ func (c *eraCheck) pollWitnesses() {
 
 func (c *eraCheck) pollWitness(server BlockServer) {
 	n := c.engine
-	if !c.isPending() || c.hasRecord[server.Name] || c.isCallPending[server.Address] ||
-		n.storage.getCommittedMembership().FindWitness(server.Name) == nil {
+	if c.isCallPending[server.Address] || n.storage.getCommittedMembership().FindWitness(server.Name) == nil {
 		return
 	}
 	c.isCallPending[server.Address] = true
@@ -48,7 +47,7 @@ func (c *eraCheck) pollWitness(server BlockServer) {
 
 func (c *eraCheck) observeRecord(witnessName string, witnessed position) {
 	n := c.engine
-	era, ownEra := block.GetEra(witnessed.index), block.GetEra(max(n.storage.getEnd().index, n.state.AssignedIndex))
+	era, ownEra := block.GetEra(witnessed.index), c.getOwnEra()
 	if era == ownEra && c.witnessedEnd.isBelow(witnessed) {
 		c.witnessedEnd = witnessed
 	}
@@ -56,6 +55,18 @@ func (c *eraCheck) observeRecord(witnessName string, witnessed position) {
 		c.hasRecord[witnessName] = true
 	} else if c.isPending() {
 		n.rollbackWitness = witnessName
+	}
+}
+
+func (c *eraCheck) getOwnEra() uint64 {
+	return block.GetEra(max(c.engine.storage.getEnd().index, c.engine.state.AssignedIndex))
+}
+
+// observePollReply believes only a member, because a restore is refused while one runs.
+func (c *eraCheck) observePollReply(address string, reply *consensuspb.PollReply) {
+	isMember := c.engine.storage.getCommittedMembership().FindByAddress(address) != nil
+	if reply.IsEraConfirmed && isMember && block.GetEra(reply.LastIndex) == c.getOwnEra() {
+		c.isConfirmed = true
 	}
 }
 

@@ -51,7 +51,7 @@ func (x *pollExchange) handlePoll(p *peer, poll *consensuspb.Poll) {
 		reply := &consensuspb.PollReply{
 			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
 			Membership: n.storage.getCommittedMembership(), IsLeader: n.election.isLeader(), IsStale: n.fence.isStale,
-			LastMembership: n.storage.getLastMembership(),
+			LastMembership: n.storage.getLastMembership(), IsEraConfirmed: n.raft != nil && !n.eraCheck.isPending(),
 		}
 		n.peers.sendHeader(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}})
 	}})
@@ -70,6 +70,8 @@ func (x *pollExchange) handlePollReply(p *peer, reply *consensuspb.PollReply) {
 		n.recovery.recordPollReply(p, reply)
 	case n.raft != nil && x.isReplacedIn(reply.Membership):
 		n.beginRecovery("the Raft ID has been replaced", true)
+	default:
+		n.eraCheck.observePollReply(p.address, reply)
 	}
 }
 

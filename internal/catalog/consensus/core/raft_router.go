@@ -23,11 +23,9 @@ func (r *raftRouter) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.images.fetchSnapshot(p, message)
 		return
 	}
-	if kind == raftpb.MsgPreVote || kind == raftpb.MsgVote {
-		if n.eraCheck.lacksWitnessedEntry(position{message.GetLogTerm(), message.GetIndex()}) {
-			return
-		}
-		n.eraCheck.isConfirmed = true
+	if (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) &&
+		n.eraCheck.lacksWitnessedEntry(position{message.GetLogTerm(), message.GetIndex()}) {
+		return
 	}
 	if kind == raftpb.MsgReadIndex {
 		n.reads.handleReadRequest(p, message)

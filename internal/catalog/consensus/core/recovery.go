@@ -113,7 +113,9 @@ func (r *recovery) pollWitness(address string) {
 // ObserveBlockServer tells a replica that needs its witnesses of a running block server. It needs one if its
 // membership lists no witness, or lists one at an address that has changed.
 func (n *Engine) ObserveBlockServer(server BlockServer) {
-	n.eraCheck.pollWitness(server)
+	if n.eraCheck.isPending() {
+		n.eraCheck.pollWitness(server)
+	}
 	r := n.recovery
 	if r == nil || slices.Contains(r.observedServers, server) {
 		return

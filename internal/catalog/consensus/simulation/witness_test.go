@@ -149,7 +149,9 @@ func TestLargeClusterSpreadsItsWitnessesAndReplacesDeadOnes(t *testing.T) {
 }
 
 func TestRollbackWithItsMarkerElectsNoLogBelowTheWitnesses(t *testing.T) {
-	for _, isThirdRestarted := range []bool{true, false} {
+	// A replica that resumes from a memory image asks no witness, as one does whose witnesses are down.
+	type variant struct{ isThirdRestarted, stopsWitnesses bool }
+	for _, current := range []variant{{isThirdRestarted: true}, {}, {stopsWitnesses: true}} {
 		w, a, b, c := startThree(t)
 		w.connectOnly(a, b)
 		b.kill()
@@ -164,8 +166,11 @@ func TestRollbackWithItsMarkerElectsNoLogBelowTheWitnesses(t *testing.T) {
 		a.kill()
 		b.replaceDisk(image)
 		b.markers = oldMarkers
+		if current.stopsWitnesses {
+			w.stopServers()
+		}
 		b.start()
-		if w.runFor(time.Second); isThirdRestarted {
+		if w.runFor(time.Second); current.isThirdRestarted {
 			c.restart()
 		}
 		w.blockPackets(nil)
