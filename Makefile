@@ -59,9 +59,10 @@ lint-shell:
 	find .ci/run bench deploy scripts test \( -name '*.sh' -o -name '*.bash' -o -path .ci/run \) \
 		-exec shellcheck --shell bash --severity warning {} +
 
-# The catalog's busiest messages, and the files that they import, get codecs without reflection.
+# The busiest messages, and the files that they import, get codecs without reflection.
 ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands history rows) \
-	$(patsubst %,internal/model/protocol/%.proto,access changes commits common files leases locks mirror mount_cache)
+	$(patsubst %,internal/model/protocol/%.proto,access changes commits common files leases locks mirror mount_cache) \
+	$(patsubst %,internal/model/protocol/%.proto,blocks proxy_blocks reads)
 
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:

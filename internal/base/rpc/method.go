@@ -37,6 +37,9 @@ type Descriptor struct {
 	OneWay bool
 	// IsForwardable lets a proxy call the method on behalf of a peer. Package protocol has the list.
 	IsForwardable bool
+	// UsesGeneratedCodec encodes requests with package protocodec, as all responses are. Otherwise they use package proto
+	// on both sides, which refuses a string that is not UTF-8.
+	UsesGeneratedCodec bool
 	// RepeatsAfterReset marks a method without effects, whose call is repeated once after ErrStaleConnection.
 	RepeatsAfterReset bool
 
@@ -51,10 +54,23 @@ func (d *Descriptor) AllowsNode(kind NodeKind) bool {
 // DecodeRequest decodes the body of a call to the method.
 func (d *Descriptor) DecodeRequest(body []byte) (proto.Message, error) {
 	request := d.newRequest().(proto.Message)
-	if err := proto.Unmarshal(body, request); err != nil {
+	var err error
+	if d.UsesGeneratedCodec {
+		err = protocodec.DecodeMessage(body, request)
+	} else {
+		err = proto.Unmarshal(body, request)
+	}
+	if err != nil {
 		return nil, errcode.InvalidArgument.Errorf("decode %s request: %w", d.Name, err)
 	}
 	return request, nil
+}
+
+func (d *Descriptor) encodeRequest(request proto.Message) ([]byte, error) {
+	if d.UsesGeneratedCodec {
+		return protocodec.AppendMessage(nil, request)
+	}
+	return proto.Marshal(request)
 }
 
 // Message is an encoded request or response. Its receiver owns Payload, which is nil if there is none.
@@ -122,8 +138,7 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) CallWithPayload(
 	ctx context.Context, caller Caller, address string, request *Request, payload [][]byte,
 ) (*Response, *buffer.Buffer, error) {
-	// Requests use package proto on both sides, which refuses a string that is not UTF-8.
-	body, err := proto.Marshal(any(request).(proto.Message))
+	body, err := m.encodeRequest(any(request).(proto.Message))
 	if err := checkBody(m.Descriptor, body, err); err != nil {
 		return nil, nil, err
 	}
