@@ -1,8 +1,10 @@
 package blockio
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/flow"
@@ -37,31 +39,32 @@ type Gate struct {
 	client    *Client
 	onRefusal func()
 	// The loadTable's mutex guards loads.
-	loads []*Load
-	// closed ends when the Gate opens.
-	closed context.Context
-	cancel context.CancelFunc
-	// Either the first refusal or the first Open uses refusal.
-	refusal sync.Once
+	loads  []*Load
+	isOpen atomic.Bool
+	// Either the first refusal or the first Open uses refusal. The former sets backoff, which ends when the Gate opens.
+	refusal    sync.Once
+	backoff    context.Context
+	endBackoff context.CancelFunc
 }
 
 // NewGate returns a closed Gate. onRefusal is called at most once, when a download has been shed. The caller opens the
 // Gate when the read ends.
 func (c *Client) NewGate(onRefusal func()) *Gate {
-	gate := &Gate{client: c, onRefusal: onRefusal}
-	gate.closed, gate.cancel = context.WithCancel(context.Background())
-	return gate
+	return &Gate{client: c, onRefusal: onRefusal}
 }
 
 // Open gives the remaining downloads a high priority, and ends their backoff. It is idempotent.
 func (g *Gate) Open() {
-	if g != nil {
-		g.cancel()
-		g.refusal.Do(func() {})
+	if g == nil {
+		return
+	}
+	g.isOpen.Store(true)
+	if g.refusal.Do(func() {}); g.endBackoff != nil {
+		g.endBackoff()
 	}
 }
 
-func (g *Gate) isClosed() bool { return g != nil && g.closed.Err() == nil }
+func (g *Gate) isClosed() bool { return g != nil && !g.isOpen.Load() }
 
 // recordRefusal returns the context of the backoff of a download that has ctx. It keeps later reads from sharing the
 // loads, and with them their low priority and their deadline.
@@ -70,6 +73,7 @@ func (g *Gate) recordRefusal(ctx context.Context) context.Context {
 		return ctx
 	}
 	g.refusal.Do(func() {
+		g.backoff, g.endBackoff = context.WithCancel(context.Background())
 		g.onRefusal()
 		g.client.loads.mutex.Lock()
 		defer g.client.loads.mutex.Unlock()
@@ -77,5 +81,5 @@ func (g *Gate) recordRefusal(ctx context.Context) context.Context {
 			g.client.loads.removeSpans(load)
 		}
 	})
-	return g.closed
+	return cmp.Or(g.backoff, ctx)
 }

@@ -52,7 +52,11 @@ func (d *draft) putBatch(ctx context.Context, edits []*slotEdit, addNodes func(*
 		defer allocated.Release()
 		storage = allocated.Bytes
 	}
-	err := d.client.runInParallel(len(edits), func(i int) error {
+	runTasks := d.client.runInParallel
+	if areQuickToSeal(edits) {
+		runTasks = runInOrder
+	}
+	err := runTasks(len(edits), func(i int) error {
 		edit := edits[i]
 		err := d.sealEdit(ctx, edit, storage[offsets[i]:offsets[i+1]])
 		if err == nil && edit.content.IsEmpty() && len(edit.pending) > d.geometry.BlockSize/packingDivisor {
@@ -65,6 +69,33 @@ func (d *draft) putBatch(ctx context.Context, edits []*slotEdit, addNodes func(*
 	}
 	if err == nil {
 		d.recordEdits(edits)
+	}
+	return err
+}
+
+// areQuickToSeal reports whether edits have few bytes to hash, and need neither stored bytes nor a server's
+// capabilities. Starting a goroutine for each would then take longer than sealing it.
+func areQuickToSeal(edits []*slotEdit) bool {
+	const maxHashedBytes = 128 << 10
+	hashedBytes := 0
+	for _, edit := range edits {
+		for i := range edit.pieces {
+			p := &edit.pieces[i]
+			if p.data == nil && (p.isPending || p.span != p.source.Span && !p.source.IsWhole()) {
+				return false
+			}
+		}
+		if edit.content.IsEmpty() {
+			hashedBytes += edit.countPendingBytes()
+		}
+	}
+	return hashedBytes <= maxHashedBytes
+}
+
+// runInOrder is Client.runInParallel in the calling goroutine.
+func runInOrder(count int, task func(i int) error) (err error) {
+	for i := 0; i < count && err == nil; i++ {
+		err = task(i)
 	}
 	return err
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
@@ -166,7 +166,9 @@ func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([
 		return err
 	}
 	var gate *blockio.Gate
-	releaseBudget := sync.OnceFunc(func() { c.loadBudget.release(length) })
+	var unreleasedLength atomic.Int64
+	unreleasedLength.Store(int64(length))
+	releaseBudget := func() { c.loadBudget.release(int(unreleasedLength.Swap(0))) }
 	if read.isSingle {
 		gate = c.blocks.NewGate(releaseBudget)
 	}
