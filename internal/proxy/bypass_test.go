@@ -1,12 +1,15 @@
 package proxy_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -32,6 +35,8 @@ func TestOnlyABusyClientAmongFewBypassesItsProxy(t *testing.T) {
 			client.ObserveClientCount(step.clientCount)
 			c.countProxiedLookups(client, 300, step.interval)
 			require.Equal(t, step.expectedCount, c.countProxiedLookups(client, 100, step.interval), "%+v", step)
+			require.NoError(t, c.commit(client, 1))
+			require.Equal(t, step.expectedCount/100, c.takeCallCount(protocol.Commit.Descriptor, "proxy-1"), "%+v", step)
 		}
 	})
 }
@@ -46,6 +51,23 @@ func TestBusyClientThatIsCutOffFromTheReplicasReturnsToItsProxy(t *testing.T) {
 		})
 		start := time.Now()
 		require.Equal(t, 100, c.countProxiedLookups(client, 100, 0))
+		require.NoError(t, c.commit(client, 1))
 		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestBypassingCommitWithoutAnAnswerIsNeverReportedAsRefused(t *testing.T) {
+	runCluster(t, 1, func(t *testing.T, c *cluster) {
+		client := c.newClient("artist")
+		client.ObserveClientCount(16)
+		c.serveCommit = func(ctx context.Context, _ *protocol.CommitRequest) (*protocol.CommitResult, error) {
+			if _, isForwarded := rpc.GetProxy(ctx); isForwarded {
+				return nil, errcode.PermissionDenied
+			}
+			return nil, errcode.OutcomeUnknown
+		}
+		c.countProxiedLookups(client, 300, 0)
+		require.ErrorIs(t, c.commit(client, 1), errcode.OutcomeUnknown)
+		require.Equal(t, 1, c.takeCallCount(protocol.Commit.Descriptor, "proxy-1"))
 	})
 }

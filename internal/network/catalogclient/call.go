@@ -112,13 +112,17 @@ func (c *call) runTry(ctx context.Context, deadline time.Duration) (err error) {
 			isSent, err = true, c.runDirectTry(ctx, deadline)
 		}
 	}
-	code := errcode.Classify(err)
-	c.isAmbiguous = c.isAmbiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown ||
-		code == errcode.Internal
-	if isAnswer(err) {
+	if c.recordAmbiguity(err); isAnswer(err) {
 		c.budget.RecordSuccess()
 	}
 	return err
+}
+
+// recordAmbiguity follows each try, whose result is err.
+func (c *call) recordAmbiguity(err error) {
+	code := errcode.Classify(err)
+	c.isAmbiguous = c.isAmbiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown ||
+		code == errcode.Internal
 }
 
 // runFallbackTry is runDirectTry for a client that has lost its proxies. It returns false if it is time to look for

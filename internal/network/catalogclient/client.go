@@ -62,7 +62,7 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	prober.nextLeaderProbe.Store(int64(scheduler.Now()))
 	c.proxies = newProxySelector(scheduler, prober, c.membershipChanged, c.operationGate, c.essentialGate)
 	c.hedger = newProxyHedger(c)
-	c.bypass = &proxyBypass{drainTime: scheduler.Now(), suspensionEnd: scheduler.Now()}
+	c.bypass = newProxyBypass(scheduler.Now())
 	return c
 }
 
