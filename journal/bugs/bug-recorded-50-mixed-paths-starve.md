@@ -48,3 +48,6 @@ A tester, a model, found that remainder independently, as guides-7 (M17, GO9), w
   in 2 of 2 runs. Beside one such commit, it succeeded in 147 s.
 
 A new tester, a model, appended 3 to 7 MB across paused block servers, a paused catalog, signals, a kill and ended leases, lost no acknowledged byte, and found mappers-4.
+
+From feature level 3 on, the [combiner](../serial-patches.md) rebases an edit that is alone in its transaction and sets no attribute, so its client uploads no tree again.
+`TestLargeRebasedEditCommitsOverASlowLink` was seen to fail without that. The mount's appends, and every other rebase, still need a turn of at most 20 s.

@@ -155,7 +155,7 @@ func (c *catalogHost) startServices() {
 		SetUnfitReplicas: func(addresses []string) {
 			started.submitInput(func() { started.engine.SetUnfitReplicas(addresses) })
 		},
-		StateCheckInterval: stateCheckInterval,
+		StateCheckInterval: stateCheckInterval, StagingInterval: 5,
 	})
 	keepalives := liveness.New(liveness.Options{
 		Scheduler: process, Logger: logger, Catalog: catalogclient.New(process, caller, []string{c.name}, catalogTimeout),

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/klauspost/compress/snappy"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -14,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state/statepb"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -28,6 +31,8 @@ const (
 	commandReleaseLease   = 12
 	commandCommit         = 20
 	commandCommitPatches  = 21
+	commandStageCommit    = 231
+	commandLinkCommit     = 233
 	commandFinishClone    = 32
 	commandBeginCycle     = 64
 	commandPlanCycle      = 65
@@ -52,13 +57,16 @@ type oracle struct {
 	locks      *lockOracle
 	snapshots  *snapshotOracle
 
+	// stagedRequests has the slices so far of each staged commit, by its ID.
+	stagedRequests map[uint64][]byte
+
 	// isMarking and markStartTime serve only to count races.
 	isMarking     bool
 	markStartTime time.Duration
 }
 
 func newOracle(recorder *recorder, level feature.Level) *oracle {
-	o := &oracle{recorder: recorder, reference: newReference(level)}
+	o := &oracle{recorder: recorder, reference: newReference(level), stagedRequests: map[uint64][]byte{}}
 	o.log = &logOracle{
 		oracle: o, entries: map[uint64]logEntry{}, leaders: map[uint64]string{}, firstWitnessIndex: math.MaxUint64,
 	}
@@ -110,6 +118,12 @@ func (o *oracle) observeCommand(index uint64, command []byte) {
 		attempt := commit.Request.Attempt
 		o.namespace.checkEntry(loggedAttempt{commit.Caller.User, attempt, o.namespace.intents[attempt.Transaction]})
 		o.protection.checkSources(knownCount, commit.Request, nil)
+	case commandStageCommit:
+		slice := decodeMessage[statepb.Slice](body)
+		o.stagedRequests[slice.Request.Id] = append(o.stagedRequests[slice.Request.Id], slice.Content...)
+	case commandLinkCommit:
+		compressed := o.stagedRequests[decodeMessage[statepb.Link](body).Request.Id]
+		o.observeCommand(index, append([]byte{commandCommit}, mustSucceed(snappy.Decode(nil, compressed))...))
 	case commandCommitPatches:
 		var attempts []loggedAttempt
 		batch := decodeMessage[catalogpb.CommitPatches](body)

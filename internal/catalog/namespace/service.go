@@ -55,6 +55,8 @@ type Options struct {
 	IsRestoreUnverified func(state.Reader) bool
 	// EstimatePreviousLeaderTime, if set, is nodecheck.LeaderClock.EstimateTime.
 	EstimatePreviousLeaderTime func(now time.Duration) (unixTime int64, ok bool)
+	// StagingInterval, if a test sets it, also stages the commit of each transaction that it divides.
+	StagingInterval uint64
 }
 
 // Service answers the catalog's RPCs. Its handlers may be called directly, with a context that carries an rpc.Peer.
@@ -71,8 +73,6 @@ type Service struct {
 	removalClock  removalClock
 	epochTimer    epochTimer
 	scheduleAdded sched.Signal
-	// stagingInterval, if a test sets it, stages the commit of each transaction that it divides.
-	stagingInterval uint64
 }
 
 // NewService returns the service of one catalog replica.

@@ -18,21 +18,22 @@ const (
 	maxUnstagedSize           = 512 << 10
 	// operationsPerReservedIndex take about as long to prepare as a busy catalog needs for two entries.
 	operationsPerReservedIndex = 4
+	minReservedIndexCount      = 32
 )
 
 var stagedCommitCommand = state.NewStagedCommand[catalogpb.Commit, protocol.CommitResult](231, "Commit", lastID)
 
 // appendCommit logs command in one entry, or stages it.
 func (s *Service) appendCommit(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
-	database, operationCount := s.options.Database, len(command.Request.Operations)
+	database, interval, operationCount := s.options.Database, s.options.StagingInterval, len(command.Request.Operations)
 	isLarge := operationCount > maxUnstagedOperationCount ||
 		operationCount > 1 && proto.Size(command.Request) > maxUnstagedSize ||
-		s.stagingInterval != 0 && command.Request.Attempt.Transaction%s.stagingInterval == 0
+		interval != 0 && command.Request.Attempt.Transaction%interval == 0
 	if !isLarge || database.GetLocalLevel() < feature.Level3 {
 		return commitCommand.Propose(ctx, database, command)
 	}
 	return stagedCommitCommand.Propose(ctx, s.options.Scheduler, database, command,
-		uint64(max(operationCount, maxUnstagedOperationCount)/operationsPerReservedIndex))
+		minReservedIndexCount+uint64(operationCount/operationsPerReservedIndex))
 }
 
 // runStagedCommit executes the operations. Their link decides the attempt, as applyCommit does, so the versions get

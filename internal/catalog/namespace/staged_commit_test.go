@@ -20,7 +20,7 @@ const sliceCommandID, prepareCommandID, linkCommandID = 231, 232, 233
 
 func newStagingFixture(t testingT, stagingInterval uint64, assignments ...string) *fixture {
 	f := newFixture(t, assignments...)
-	f.stagingInterval = stagingInterval
+	f.options.StagingInterval = stagingInterval
 	return f
 }
 
@@ -28,10 +28,10 @@ func newStagingFixture(t testingT, stagingInterval uint64, assignments ...string
 func (f *fixture) runBeforeCommand(commandID byte, step func()) {
 	f.log.beforePropose = func(command []byte) error {
 		if command[0] == commandID {
-			stagingInterval := f.stagingInterval
-			f.log.beforePropose, f.stagingInterval = nil, 0
+			stagingInterval := f.options.StagingInterval
+			f.log.beforePropose, f.options.StagingInterval = nil, 0
 			step()
-			f.stagingInterval = stagingInterval
+			f.options.StagingInterval = stagingInterval
 		}
 		return nil
 	}

@@ -75,11 +75,12 @@ type Options struct {
 	HasQuarantinedState func() bool
 	// SetUnfitReplicas is that of nodecheck.Options. It is nil without replication.
 	SetUnfitReplicas func(addresses []string)
-	// The following options override the defaults of placement, garbage collection and state checks if nonzero.
+	// The following options override the defaults of placement, garbage collection, state checks and commits if nonzero.
 	StateCheckInterval    time.Duration
 	PollInterval          time.Duration
 	MaxShardVersions      int
 	ReplicasPerStore      int
+	StagingInterval       uint64
 	ConfirmGCInput        func(context.Context, *protocol.GCInput, *protocol.StateHash) error
 	GetReleasedSweepState func(state.Reader) frontier.SweepState
 }
@@ -193,6 +194,7 @@ func New(options Options) *Server {
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
 		GateNames:             server.Locks.GateNames,
+		StagingInterval:       options.StagingInterval,
 		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
 			return server.Combiner.VerifyTree(ctx, base, root)
 		},
