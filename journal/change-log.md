@@ -63,3 +63,12 @@ A time limit ended the run before the second pair at the peak.
 The 100 ms hold at the studio's rate, and not at the peak. **A cost of under 5% is not shown.** At the peak the proxies and followers, which deliver 100,000 changes a second, share the cores with the catalog, and the same two proxies carry the commits.
 The leader's figure is no measure of the followers' work either: on a shared VM it fell from 472 and 528 to 394 and 343 µs when they were added. Its counters showed no request for them. Each other replica served 66 a second, and
 spent 4% of the time in the 33 that filter the feeds. A run with the followers and their proxies on other machines has to settle this.
+
+## With 64 proxies
+
+Two proxies hid a cost that grows with their number: each makes its replica decode and hash every record twice. A replica now keeps the newest 16,000 changes decoded, with their keys, and indexes only the keys that a request's feeds have.
+`BenchmarkFeedRound` is one round of 16 proxies at 6,000 commits a second. It took 13.1 ms before and 1.7 ms after, in single runs on a shared 32-core VM: 0.44 and 0.06 of a core on each of four followers.
+
+A round also covered at most 4,096 changes and was always followed by its pause, so each commit of 10,000 files delayed all followers by 60 ms more. A full round now has no pause.
+
+`bench follow` times the delivery from other machines. With 1,000 followers and 1,000 commits a second on one VM at a load average of 100, the last of five followers had a change 26 ms after its acknowledgement, and 44 ms at the p99.

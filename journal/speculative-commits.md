@@ -1,5 +1,7 @@
 # Reads beside a large commit
 
+[Staged commits](staged-commits.md) have replaced this design. Its code is in 553f27be.
+
 ## Problem
 
 [Admission](catalog-admission.md) keeps one large commit ahead of a small one, which meets the publishes' p99 of 500 ms. But 10,000 clones apply for 88 ms on a quiet core, and longer on a busy one.

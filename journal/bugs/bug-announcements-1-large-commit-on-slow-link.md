@@ -7,3 +7,5 @@ Between replicas at 100 Mbit/s it took 36 to 39 s instead of 22 s, and at 50 Mbi
 
 **Fix.** On the network, the second entry is a reference to the first. For the same eight commits, a leader on one machine sent each follower 61.4 MB instead of 122.7.
 The duration was not measured again on a shaped link. `TestAnnouncedCommandCrossesALinkOnce` is the regression test.
+
+[Staged commits](../staged-commits.md) have since replaced announcements, the references and that test. The log carries a large commit once, compressed.
