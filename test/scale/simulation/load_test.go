@@ -46,6 +46,8 @@ type workload struct {
 	sizes     []atomic.Int64
 	idleFiles chan int
 	pathCount atomic.Int64
+	// pendingCount is the number of operations in flight.
+	pendingCount atomic.Int64
 	// loadFactor multiplies the target's rates.
 	loadFactor atomic.Pointer[float64]
 
@@ -168,8 +170,10 @@ func (w *workload) runOpenLoop(kind operationKind, random *rand.Rand) {
 		for due += *w.loadFactor.Load() * w.getRate(kind) / ticksPerSecond; due > 0; due -= random.ExpFloat64() {
 			clientIndex, popularIndex, start := random.IntN(len(w.clients)), int(popularity.Uint64()), time.Now()
 			w.operations.Add(1)
+			w.pendingCount.Add(1)
 			sched.System.Go(func() {
 				defer w.operations.Done()
+				defer w.pendingCount.Add(-1)
 				err := errBacklog
 				if inFlightCounts[clientIndex].Add(1) <= maxClientOperations {
 					err = kind.run(w, w.clients[clientIndex], popularIndex)

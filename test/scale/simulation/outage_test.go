@@ -51,6 +51,7 @@ func TestLimitsHoldSoonAfterEveryServerLosesPower(t *testing.T) {
 		}
 		normal := w.runPhase("after restart", 2, 1)
 		drain := w.runPhase("drain", 3, 0)
+		assert.Zero(t, w.pendingCount.Load(), "operations in flight after the drain")
 		w.stopOperations()
 		w.logTimeline(start.start, drain.start)
 
