@@ -53,7 +53,7 @@ A cluster whose servers joined one at a time, seconds apart, gets its partitions
 ## The run of 66%
 
 It was no accident: three new runs gave 67%, 68% and 67%. The routes showed why. The first two partitions were created when three servers had registered, so both had the same members, and the loss of one left two
-disks to supply two whole partitions, and often part of a third. While servers register there is now one replica for each store, which is a single partition for the first three. Four runs then gave 82% to 83%.
+disks to supply two whole partitions, and often part of a third. While servers register there is now one replica for each store, which is a single partition for the first three. Seven runs then gave 81% to 83%.
 
 **Wrong guess:** that a source with three partitions was given too much, and should supply one block of four (fe4fec4d). With `-shared-partitions 3` both versions gave 83% to 84%, because a source that answers late already takes
 less. On 12 servers the rule cost three points.
@@ -66,7 +66,7 @@ On 12 servers a disk had work for 9.6 s and the repair took 11 s. Each store had
 | --- | --- | --- |
 | one step at a time | 79% to 82% (4 runs) | 78% to 81% (4) |
 | a third buffer for writes, on 18 TiB disks, where one step gave 77% to 83% | 79% to 83% (3) | |
-| **two steps at a time, of different partitions** (kept) | 83%, 86% | 78% to 79% (3) |
+| **two steps at a time, of different partitions** (kept) | 83% to 86% (5) | 78% to 79% (3) |
 | also two of the same partition | 85%, 86% | 78% to 82% (3) |
 
 The second step is withheld under an operator's limit, and while clients put over 100 blocks a second. Its first version took the rate of puts since the other step's end, saw none, and so never yielded; its test found that.

@@ -15,8 +15,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
-// It is off because puts that the disk admits in the first second of its hang can exceed the limit
-// (journal/bugs/bug-recorded-81-hung-disk-latency.md).
+// It is off because runs are not deterministic, and the slowest of 200 took 2.65 s of the 3 s allowed. Turn it on over
+// many seeds after a change to failover or the disk's queue (journal/bugs/bug-recorded-81-hung-disk-latency.md).
 var checksHungDiskLatency = flag.Bool("hung-disk-latency", false, "require the usual latency limits beside a hung disk")
 
 // addStores restarts every server with count more disks.
@@ -24,12 +24,17 @@ func (c *cluster) addStores(count int) {
 	for _, server := range c.Servers {
 		var stores []*store.Store
 		for range count {
+			disk := diskmodel.New(vfs.Default)
 			opened, err := store.Open(store.Options{
-				FS: diskmodel.New(vfs.Default), Directory: c.t.TempDir(), ClusterID: "test", Capacity: server.Capacity,
+				FS: disk, Directory: c.t.TempDir(), ClusterID: "test", Capacity: server.Capacity,
 				Random: c.Scheduler, Scheduler: c.Scheduler,
 			})
 			require.NoError(c.t, err)
-			c.t.Cleanup(func() { assert.NoError(c.t, opened.Close()) })
+			c.t.Cleanup(func() {
+				// Close waits for an abandoned read under a mutex, which would stop the virtual clock.
+				disk.StopDelays()
+				assert.NoError(c.t, opened.Close())
+			})
 			stores = append(stores, opened)
 		}
 		server.Stop()

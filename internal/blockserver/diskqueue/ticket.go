@@ -6,11 +6,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // waitTimeoutFactor times a class's maxDelay ends a wait, so that the queue of a disk that hangs frees its memory.
 const waitTimeoutFactor = 4
+
+// Work counts as hung after minHangTime, and after hangFactor times the estimate of the running work.
+const minHangTime, hangFactor = time.Second, 4
 
 type ticketState uint8
 
@@ -77,16 +81,52 @@ func (t *Ticket) Wait(ctx context.Context) error {
 	}
 	policy := policies[t.request.Class]
 	timeout := cmp.Or(waitTimeoutFactor*policy.maxDelay, sched.NoTimeout)
-	if q.scheduler.Wait(ctx, t.ready, timeout) {
+	if t.waitForTurn(ctx, timeout) {
 		return t.err
 	}
 	q.mutex.Lock()
 	if t.state == stateWaiting {
-		q.dropTicket(t, cmp.Or(ctx.Err(), policy.timeoutCode.Errorf("the disk was not available within %s", timeout)))
+		code, elapsed := policy.timeoutCode, q.scheduler.Now()-t.enqueueTime
+		if elapsed < timeout {
+			// Every disk of a cluster may pause at once, so the client must back off.
+			code = errcode.Overloaded
+		}
+		q.dropTicket(t, cmp.Or(ctx.Err(), code.Errorf("the disk was not available within %s", elapsed)))
 	}
 	q.mutex.Unlock()
 	q.scheduler.Wait(context.WithoutCancel(ctx), t.ready, sched.NoTimeout)
 	return t.err
+}
+
+// waitForTurn reports whether t became ready within timeout. A put gives up earlier behind work that hangs, because
+// its client waits for twice the announced delay before it tries another partition.
+func (t *Ticket) waitForTurn(ctx context.Context, timeout time.Duration) bool {
+	q := t.queue
+	if t.request.Class != Put {
+		return q.scheduler.Wait(ctx, t.ready, timeout)
+	}
+	for deadline := q.scheduler.Now() + timeout; ctx.Err() == nil; {
+		remaining := min(deadline-q.scheduler.Now(), q.computeTimeUntilHang())
+		if remaining <= 0 {
+			break
+		} else if q.scheduler.Wait(ctx, t.ready, remaining) {
+			return true
+		}
+	}
+	return false
+}
+
+// computeTimeUntilHang returns how much longer the running write may take, and the disk may complete nothing.
+func (q *Queue) computeTimeUntilHang() time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	progressTime := q.progressTime
+	if q.runningCount == 0 {
+		return minHangTime
+	} else if q.runningWrite != nil {
+		progressTime = min(progressTime, q.runningWrite.startTime)
+	}
+	return progressTime + max(minHangTime, hangFactor*q.estimateRunningTime()) - q.scheduler.Now()
 }
 
 // WaitToWrite is Wait for a write, which is not nil. One group of writes runs at a time, and shares its seeks. The
