@@ -54,6 +54,7 @@ var methodsByCallers = map[string]string{
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		InspectBlocks PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":                `ListClosedTransactions AuthorizeUpload SendKeepalive`,
+	"block-server removed proxy":          `AuthorizeDownload`,
 	"block-server removed unlisted":       `SendServerHeartbeat`,
 	"block-server removed unlisted proxy": `ListRevocations`,
 	"catalog block-server proxy":          `SetNodeLabels`,

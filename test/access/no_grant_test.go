@@ -39,5 +39,3 @@ func TestUserWithoutAnyGrantCannotReadKnownBlocks(t *testing.T) {
 	cluster.MustRun(t, "grant", "artist", "read", "/show")
 	require.NoError(t, artist.getBlock(address, request))
 }
-
-func init() { methodsByCallers["block-server removed proxy"] += " AuthorizeDownload" }
