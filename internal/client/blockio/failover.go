@@ -218,6 +218,10 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 		f.releasePermit()
 		defer f.client.limiter.BeginWriteBackoff()()
 	}
+	if f.rewriteCount > 1 && errors.Is(f.lastError, errcode.NoSpace) {
+		// Stores fill at about the same time, so the other known routes would mostly refuse too.
+		f.client.writable.waitForRefresh(ctx)
+	}
 	for ctx.Err() == nil {
 		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
 		snapshot := f.client.writable.getSnapshot()

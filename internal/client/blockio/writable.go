@@ -42,8 +42,8 @@ type writableSet struct {
 	updateTime time.Duration
 }
 
-// A put waits for up to standbyRefreshTimeout instead of using standby routes that are older than standbyLifetime.
-const standbyLifetime, standbyRefreshTimeout = 3 * time.Second, time.Second
+// A put waits for up to refreshWaitTimeout instead of using standby routes that are older than standbyLifetime.
+const standbyLifetime, refreshWaitTimeout = 3 * time.Second, time.Second
 
 // A client trusts the answer that the cluster is full for up to fullDelayPerClient times the number of clients. All of
 // them together then ask at a constant rate, and resume their uploads gradually.
@@ -59,12 +59,16 @@ func (w *writableSet) refreshStandbyRoutes(ctx context.Context) {
 	w.mutex.Lock()
 	isExpired := w.isStandby && w.scheduler.Now()-w.updateTime >= standbyLifetime
 	w.mutex.Unlock()
-	if !isExpired {
-		return
+	if isExpired {
+		w.waitForRefresh(ctx)
 	}
+}
+
+// waitForRefresh returns once the catalog has answered, or its request has taken refreshWaitTimeout.
+func (w *writableSet) waitForRefresh(ctx context.Context) {
 	refreshed := w.startRefresh()
 	w.mutex.Lock()
-	deadline := w.refreshStartTime + standbyRefreshTimeout
+	deadline := w.refreshStartTime + refreshWaitTimeout
 	w.mutex.Unlock()
 	w.scheduler.Wait(ctx, refreshed, max(0, deadline-w.scheduler.Now()))
 }

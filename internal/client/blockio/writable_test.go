@@ -44,3 +44,23 @@ func TestOneOfManyClientsRarelyAsksAFullClusterForSpace(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+// A proxy delays the answer, as it does while many clients ask.
+func TestPutThatFindsTwoFullStoresWaitsForTheCatalog(t *testing.T) {
+	runOnCluster(t, 9, func(t *testing.T, h *harness) {
+		h.putBlocks(1)
+		for _, server := range h.Servers {
+			server.SetFault(blocklayer.Fault{Err: errcode.NoSpace})
+		}
+		mux := new(rpc.Mux)
+		rpc.Handle(mux, protocol.GetWritablePartitions,
+			func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
+				time.Sleep(200 * time.Millisecond)
+				return &protocol.WritablePartitions{Error: protocol.EncodeError(errcode.NoSpace)}, nil
+			})
+		h.Network.Attach(blocklayer.CatalogAddress, mux)
+		_, err := putBlock(h.upload, "content")
+		require.ErrorIs(t, err, errcode.NoSpace)
+		require.EqualValues(t, 2, h.client.Statistics().RewriteCount)
+	})
+}
