@@ -31,7 +31,36 @@ It was added to the model before it was built: a purge waits only in a family wi
 | the set is dropped | 1,316 leak |
 | only the complete cycle itself marks the set, and no later one with an earlier `S` | none: the model's last step is a complete cycle |
 
-The simulation ran only 24 new seeds with the rule, with 38 deferrals and no failure. Its threshold is its shard size, from 3 versions up. 10,000 seeds would take about 80 core-hours, and were not run.
+## The real code, with 10,000 seeds
+
+The whole simulation is a weak check of the rule. 24 seeds had 38 deferrals, 10,000 would take 80 to 125 core-hours, repair refills a replica that alone has freed a block, and the daily full pass removes a leak before the deadline.
+
+| option | verdict |
+| --- | --- |
+| Shorter settings in the whole simulation | Its workload, faults and oracles have hours built in, and consensus and the clients would still cost most |
+| The collector's test cluster, on `testing/synctest` | A seed would not reproduce a schedule |
+| **The namespace, the collector and the stores alone, on the simulation's scheduler** | `TestCollector`: 0.3 core-seconds a seed |
+
+It has patches, clones, directory clones, restores, `purge`, long transactions and the upgrade from level 2, under leader changes, power losses, lost and late messages and unreadable nodes. It has no slices, snapshots, pins or moves of partitions.
+
+**All 10,000 seeds passed.** 7,363 of them deferred a family. 3,555 reached the state in which two cycles have left only deferred purges, and then lost all of that garbage without a full pass. The others had no garbage left at all.
+
+| mutant of the production code | seeds of 200 that fail |
+| --- | --- |
+| none | 0 |
+| a deferred family is reported as marked | 59 free a live block |
+| only the versions since the previous cycle are new, not those since `S` | 124 free one |
+| the first new version is left out | 80 free one |
+| an `S` from before the upgrade has no new versions | 18 free one |
+| a deferred family's new versions are not marked | 86 free one |
+| a new version's clones are not marked | 32 free one |
+| the last version is read at the plan, not at the start of the cycle | 1 frees one |
+| the deferred set is dropped | 107 leak |
+| eight cycles defer, not five | 11 leak |
+| only the complete cycle itself marks the set | 21 leak |
+| small families are deferred too | 38 |
+
+The last but one survived at first, as it had in the model: during the faults, a later purge of the family always hid it. The final check now makes one server miss the complete cycle.
 
 ## Decisions
 

@@ -40,12 +40,26 @@ marked the large families whole again. That made it late too. A cycle now waits 
 
 Batches have 2,048 nodes instead of 512, which took the healthy test from 88 calls to 69. A worker whose own store is nearly full marks at four times the rate; its gain was not measured.
 
+## On real processes
+
+12 block servers of 50 MiB, 2 proxies and 500 clients at 100 publishes a second, on a shared 32-core VM. GC is paused until the stores have been full for 9 s. Two runs of each, alternating.
+
+| | before | after |
+| --- | --- | --- |
+| reservations | 3,133; 2,764 | 1,038; 1,097 |
+| `GetWritablePartitions`, at proxies and replicas together | 3,507; 3,569 | 1,492; 1,478 |
+| uploads succeed again after `gc resume` | within 5 s | within 5 s |
+
+**The merging in the proxy first made this worse:** 23,558 reservations against 2,790, in one run with larger stores. While its request waited up to 200 ms, a put tried route after route, 42 times in a test.
+It now waits for the answer once a second try has found a full store. No test in virtual time had shown that, because each had only one of the two parts. At this size the old code does not stall.
+
 ## Options that were not built
 
 | option | why not |
 | --- | --- |
 | Sync the spool | 120 shards on 1,200 servers are 7,200 more syncs a second at a cycle of 20 s, beside the puts' 19,400 |
 | Verify the spool at a start, and report the lost shards | A file that was never synced may be absent instead of empty. A restart also breaks the results in flight, so counting restarts is nearly as exact |
+| Send the frontier of a plan as a difference, or from peers | In run 3's steady state, the plans did not delay the leader: its time for a lookup was 7.1 ms in the quarter of the samples with the fewest, and 7.5 with the most. Marks did cost: 25% more time for a get, and 20% for a put |
 | Cache the plan at each server | Its revision must be newer than any that the store has seen, which each heartbeat raises |
 | Cache the answer in the proxy | A put that follows a sweep or a new server could get an older refusal. Merging only unsent requests keeps every answer current |
 | Cancel the call that lost a hedge | Its timeout is how the breaker learns of a silent server before the delivery |
