@@ -24,16 +24,19 @@ fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
 # The overload and the power loss come late, because their garbage can fill the stores.
 schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100" "ramp-150 20 150"
-  "ramp-200 20 200" "idle 130 0" "warm-up 10 100" "overload 60 400" "after-overload 30 100" "power-loss 80 100"
+  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100" "followers 30 100"
+  "ramp-150 20 150" "ramp-200 20 200" "idle 130 0" "warm-up 10 100"
+  "overload 60 400" "after-overload 30 100" "power-loss 80 100"
   "direct-start 20 100" "direct 60 100")
 # This direct_transfer_size holds from the phase direct-start on, so that all file data bypasses the proxies.
 small_direct_transfer_size=8KiB
 verification_timeout_s=120
-# These three are totals of all hosts.
+# These five are totals of all hosts.
 merged_rate=3000
 strict_writer_count=3000
 large_commit_count=64
+follower_count=10000
+followed_rate=1000
 profiled_phases=(target overload idle)
 # The first recorder_count load hosts of each role also run `faults record`.
 recorder_count=4

@@ -4,6 +4,7 @@
 #   merged-commits   merged_rate commits a second on three files
 #   strict-writers   strict_writer_count writers on one file, who begin commits for half of the phase
 #   large-commits    large_commit_count commits of 10,000 files in flight, for a third of the phase
+#   followers        follower_count followers of the log, five of each directory, and followed_rate commits a second
 
 # Clients connect and create their files in this time.
 side_setup_s=5
@@ -25,6 +26,10 @@ run_side_load() {
     large-commits)
       count=$(compute_share "$large_commit_count")
       flags=(large-commit --concurrency "$count" --clients "$count" --duration "$((seconds / 3))s") ;;
+    followers)
+      count=$(compute_share "$follower_count")
+      flags=(follow --clients "$count" --files $(((count + 4) / 5)) --rate "$(compute_share "$followed_rate")"
+        --duration "${seconds}s") ;;
     *) return 0 ;;
   esac
   ((count == 0)) || record_check "${name}_answers" cowstore bench "${flags[@]}" --json --breakdown --keep-files \

@@ -4,10 +4,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
-	minStrictRate = 30
+	minStrictRate    = 30
+	maxDeliveryDelay = 100 * time.Millisecond
 	// maxReorderSeconds allows for the rounding of both the scheduled and the end times to seconds.
 	maxReorderSeconds = 2
 )
@@ -15,7 +17,7 @@ const (
 // judgeSideLoads judges the phases of scripts/fleet_side_load.sh.
 func (r *report) judgeSideLoads() {
 	reorderSeconds := r.latencies.ComputeReorderSeconds()
-	for _, phaseName := range []string{"merged-commits", "strict-writers", "large-commits"} {
+	for _, phaseName := range []string{"merged-commits", "strict-writers", "large-commits", "followers"} {
 		p := r.requirePhase(phaseName)
 		if p == nil {
 			continue
@@ -35,6 +37,8 @@ func (r *report) judgeSideLoads() {
 		switch name {
 		case "merged":
 			isMet = p99 <= kinds[0].p99Limit
+		case "followers":
+			isMet = p99 <= maxDeliveryDelay
 		case "strict":
 			isMet = isMet && rate >= minStrictRate
 		}
