@@ -288,6 +288,7 @@ func (f *fixture) newWorker(options Options) *worker {
 		f.destination.openCluster(w.destinationLink, options.Logger), options)
 	require.NoError(f.t, err)
 	w.operationLimit, w.partSize = cmp.Or(f.operationLimit, w.operationLimit), cmp.Or(f.partSize, w.partSize)
+	w.taskSize = leafSize
 	return w
 }
 

@@ -63,8 +63,8 @@ type Mirror struct {
 	stagingPath, stepPath string
 	workerID              uint64
 	// operationLimit bounds the commit that publishes a step.
-	operationLimit int
-	partSize       int64
+	operationLimit     int
+	partSize, taskSize int64
 
 	// isAttached means that the destination has had this mirror's row.
 	isAttached bool
@@ -74,6 +74,8 @@ type Mirror struct {
 	writtenState *protocol.MirrorState
 	// failureTime is when the run of failures began, or 0 after any progress.
 	failureTime time.Duration
+	// workerCount is that of the last step, or 0.
+	workerCount uint32
 	// planned is the last step, or nil.
 	planned *step
 	// denialCounts has the steps that each snapshot of the source has failed for lack of a grant.
@@ -126,7 +128,7 @@ func New(source, destination *Cluster, options Options) (*Mirror, error) {
 		options: options, scheduler: source.scheduler, source: source, destination: destination,
 		destinationTree: &treeReader{cluster: destination, root: root},
 		stagingPath:     protocol.GetMirrorStagingPath(root), operationLimit: limits.MaxOperationsPerMirrorCommit,
-		partSize: defaultPartSize, denialCounts: map[uint64]int{},
+		partSize: defaultPartSize, taskSize: defaultTaskSize, denialCounts: map[uint64]int{},
 	}
 	m.stepPath, m.workerID = path.Join(m.stagingPath, "step"), m.drawIdentifier()
 	m.copier = familycopy.NewCopier(m.scheduler, source.blocks, destination.blocks,

@@ -236,7 +236,7 @@ func (p *publisher) findContents(ctx context.Context, pairs []entryPair) (map[st
 				missing[0].path, p.getContentPath(missing[0]))
 		}
 		group := sched.NewGroup(p.scheduler, retryConcurrency)
-		for _, retried := range bundleFamilies(groupByFamily(missing)) {
+		for _, retried := range p.bundleFamilies(groupByFamily(missing)) {
 			group.Go(func() error { return p.stageTask(ctx, p.state.Generation, retried, new(atomic.Int64)) })
 		}
 		if err := group.Wait(); err != nil {

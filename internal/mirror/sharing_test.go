@@ -142,12 +142,12 @@ func TestSaveThatShiftsTheContentSendsOnlyItsChange(t *testing.T) {
 
 func TestKilledFirstCopyShowsNothingAndResumes(t *testing.T) {
 	runWithSites(t, func(t *testing.T, f *fixture) {
-		const fileCount, blockCount = 4, 2 * maxTaskSize / blockSize / 3
+		const fileCount, blockCount = 4, leafSize / blockSize
 		for index := range fileCount {
 			f.source.client.PutFile(fmt.Sprint(showPath, "/", index), clienttest.GenerateBlocks(byte(index), blockCount))
 		}
-		totalSize, rate := int64(f.source.CountStoredBytes()), int64(1<<20)
-		w := f.startWorker(Options{BytesPerSecond: rate, BufferSize: 1 << 20})
+		totalSize, rate := int64(f.source.CountStoredBytes()), int64(leafSize/8)
+		w := f.startWorker(Options{BytesPerSecond: rate, BufferSize: minContentSize})
 		elapsed := 6 * time.Duration(totalSize/rate) * time.Second / 10
 		time.Sleep(elapsed)
 		require.InEpsilon(t, elapsed.Seconds()*float64(rate), w.GetStatistics().SentBytes, 0.1)
@@ -161,13 +161,13 @@ func TestKilledFirstCopyShowsNothingAndResumes(t *testing.T) {
 
 func TestWorkersDivideTheFamilies(t *testing.T) {
 	runWithSites(t, func(t *testing.T, f *fixture) {
-		const workerCount, blockCount = 3, 2 * maxTaskSize / blockSize / 3
+		const workerCount, blockCount = 3, leafSize / blockSize
 		for index := range workerCount {
 			f.source.client.PutFile(fmt.Sprint(showPath, "/", index), clienttest.GenerateBlocks(byte(index), blockCount))
 		}
 		var workers []*worker
 		for range workerCount {
-			workers = append(workers, f.startWorker(Options{BytesPerSecond: 1 << 20, BufferSize: 1 << 20}))
+			workers = append(workers, f.startWorker(Options{BytesPerSecond: leafSize / 8, BufferSize: minContentSize}))
 		}
 		for _, w := range workers {
 			require.NoError(t, <-w.done)
@@ -179,23 +179,20 @@ func TestWorkersDivideTheFamilies(t *testing.T) {
 
 func TestLargeFileIsDividedAndResumed(t *testing.T) {
 	runWithSites(t, func(t *testing.T, f *fixture) {
-		// Each part is a task.
-		const partCount, blocksPerPart = 4, 64 * 64
-		f.partSize = blocksPerPart * blockSize
-		f.source.update(func(transaction *cowstore.Transaction) error {
-			file, err := transaction.Create(t.Context(), scenePath)
-			for index := int64(0); index < partCount && err == nil; index++ {
-				_, err = file.WriteAt(clienttest.GenerateBlocks(byte(index), 256), index*f.partSize)
-			}
-			return err
-		})
+		const partCount = 4
+		f.partSize = leafSize
+		f.source.client.PutFile(scenePath, clienttest.GenerateBlocks(1, partCount*leafSize/blockSize))
 		f.source.copyFile(scenePath, showPath+"/clone")
 		f.source.patchFile(showPath+"/clone", 5, []byte("patch"))
-		partBytes, options := f.source.CountStoredBytes()/partCount, Options{BytesPerSecond: 100 << 10, BufferSize: 1 << 17}
+		partBytes := f.source.CountStoredBytes() / partCount
+		options := Options{BytesPerSecond: leafSize / 10, BufferSize: minContentSize}
 		workers := []*worker{f.startWorker(options), f.startWorker(options)}
 		time.Sleep(15 * time.Second)
 		for _, w := range workers {
 			require.Greater(t, w.GetStatistics().SentBytes, int64(partBytes))
+			w.destinationLink.isCut.Store(true)
+		}
+		for _, w := range workers {
 			require.Error(t, w.killProcess())
 		}
 		require.InEpsilon(t, 2*partBytes, f.runMirror(), 0.02)

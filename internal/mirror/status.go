@@ -138,7 +138,7 @@ func (s *step) countPendingBytes(ctx context.Context) (int64, error) {
 	var total atomic.Int64
 	group := sched.NewGroup(s.scheduler, measurementConcurrency)
 	// A part counts with its whole.
-	tasks := bundleFamilies(s.families)
+	tasks := s.bundleFamilies(s.families)
 	for index := 0; index < len(tasks) && group.Err() == nil; index++ {
 		group.Go(func() error {
 			transfers, _, err := s.prepareTransfers(ctx, tasks[index], false)

@@ -69,7 +69,7 @@ func (m *Mirror) planStep(ctx context.Context, state *protocol.MirrorState) (*st
 			s.existingPaths = append(s.existingPaths, needed.existingPath)
 		}
 	}
-	s.tasks, s.independentTaskCount = listTasks(s.families)
+	s.tasks, s.independentTaskCount = s.listTasks(s.families)
 	return s, nil
 }
 

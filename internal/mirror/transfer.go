@@ -22,8 +22,8 @@ import (
 )
 
 const (
-	// A task is one family, or several whose estimated sizes add up to at most maxTaskSize.
-	maxTaskSize = 8 << 20
+	// A task is one family, or several whose estimated sizes add up to at most Mirror.taskSize.
+	defaultTaskSize = 8 << 20
 	// minContentSize stands for the requests of a small content. A patch is estimated at one block.
 	minContentSize = 64 << 10
 	// maxOperationsPerStagingCommit keeps each such commit short.
@@ -57,7 +57,7 @@ func groupByFamily(contents []*fileContent) (families [][]*fileContent) {
 
 // listTasks returns independentCount tasks for the parts and for the families without any, and then those for the
 // other families, which should wait for them.
-func listTasks(families [][]*fileContent) (tasks []task, independentCount int) {
+func (m *Mirror) listTasks(families [][]*fileContent) (tasks []task, independentCount int) {
 	var independent, dependent [][]*fileContent
 	for _, family := range families {
 		if whole := findSplitContent(family); whole != nil {
@@ -67,8 +67,8 @@ func listTasks(families [][]*fileContent) (tasks []task, independentCount int) {
 			independent = append(independent, family)
 		}
 	}
-	tasks = bundleFamilies(independent)
-	return append(tasks, bundleFamilies(dependent)...), len(tasks)
+	tasks = m.bundleFamilies(independent)
+	return append(tasks, m.bundleFamilies(dependent)...), len(tasks)
 }
 
 // findSplitContent returns the content that has parts, or nil.
@@ -80,14 +80,14 @@ func findSplitContent(family []*fileContent) *fileContent {
 }
 
 // bundleFamilies returns tasks, largest first.
-func bundleFamilies(families [][]*fileContent) (tasks []task) {
+func (m *Mirror) bundleFamilies(families [][]*fileContent) (tasks []task) {
 	singles := make([]task, len(families))
 	for index, family := range families {
 		singles[index] = task{[][]*fileContent{family}, estimateSize(family)}
 	}
 	slices.SortStableFunc(singles, func(a, b task) int { return cmp.Compare(b.size, a.size) })
 	for _, single := range singles {
-		if last := len(tasks) - 1; last >= 0 && tasks[last].size+single.size <= maxTaskSize {
+		if last := len(tasks) - 1; last >= 0 && tasks[last].size+single.size <= m.taskSize {
 			tasks[last] = task{append(tasks[last].families, single.families...), tasks[last].size + single.size}
 		} else {
 			tasks = append(tasks, single)

@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -43,12 +44,15 @@ func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState, isOwn 
 	ctx, cancel := context.WithCancel(ctx)
 	if isOwn {
 		w.group.Go(func() error { return s.prefetchExistingFiles(ctx) })
-		// No other worker can have a claim yet, so waiting for these would only add a round trip.
+	}
+	isSoleWorker := isOwn && s.workerCount == 1
+	if isSoleWorker {
+		// Waiting for these claims would only add a round trip. A worker that joins now may repeat them once.
 		for index := range min(w.countAffordableTasks(0, 0), s.independentTaskCount) {
 			w.startStaging(ctx, uint32(index))
 		}
 	}
-	err := w.claimTasks(ctx, isOwn && len(s.tasks) == 0)
+	err := w.claimTasks(ctx, isSoleWorker && len(s.tasks) == 0)
 	cancel()
 	_ = w.group.Wait() // Each task has stored its error, and a prefetch may fail.
 	if s.pendingBytes.Store(0); w.isPublished {
@@ -57,8 +61,8 @@ func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState, isOwn 
 	return 0, err
 }
 
-// claimTasks publishes without a claim if isSoleWorker, or once this worker has run every task.
-func (w *stepWorker) claimTasks(ctx context.Context, isSoleWorker bool) error {
+// claimTasks publishes without a claim if needsNoClaim, or once this worker has run every task.
+func (w *stepWorker) claimTasks(ctx context.Context, needsNoClaim bool) error {
 	var nextTask, finishedCount int
 	isPublishing := false
 	startPublishing := func() {
@@ -74,7 +78,7 @@ func (w *stepWorker) claimTasks(ctx context.Context, isSoleWorker bool) error {
 			return err
 		}
 		finishedCount += len(request.FinishedTasks)
-		if isSoleWorker || finishedCount > 0 && finishedCount == len(w.tasks) {
+		if needsNoClaim || finishedCount > 0 && finishedCount == len(w.tasks) {
 			startPublishing()
 		}
 		claim, err := catalogclient.Call(ctx, w.destination.catalog, protocol.ClaimMirrorTasks, request)
@@ -90,7 +94,7 @@ func (w *stepWorker) claimTasks(ctx context.Context, isSoleWorker bool) error {
 		for _, index := range claim.Tasks {
 			w.startStaging(ctx, index)
 		}
-		nextTask = int(claim.NextTask)
+		nextTask, w.workerCount = int(claim.NextTask), cmp.Or(claim.WorkerCount, w.workerCount)
 		if w.scheduler.Wait(ctx, w.changed, claimInterval); ctx.Err() != nil {
 			return ctx.Err()
 		}

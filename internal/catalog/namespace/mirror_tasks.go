@@ -80,6 +80,7 @@ func (p *mirrorPhase) grantTasks(
 	taskCount := uint32(len(p.isFinished))
 	p.heartbeatTimes[request.Worker] = now
 	maps.DeleteFunc(p.heartbeatTimes, func(_ uint64, last time.Duration) bool { return now-last > mirrorWorkerTimeout })
+	claim.WorkerCount = uint32(len(p.heartbeatTimes))
 	// The worker's own claims are those that it reports, so a lost response loses no task.
 	maps.DeleteFunc(p.owners, func(_ uint32, worker uint64) bool {
 		_, isAlive := p.heartbeatTimes[worker]

@@ -995,6 +995,8 @@ type MirrorClaim struct {
 	NextTask uint32 `protobuf:"varint,4,opt,name=next_task,json=nextTask,proto3" json:"next_task,omitempty"`
 	// Every task is finished, and this worker ends the phase.
 	IsCoordinator bool `protobuf:"varint,5,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
+	// The workers that have sent a recent heartbeat in the phase.
+	WorkerCount   uint32 `protobuf:"varint,6,opt,name=worker_count,json=workerCount,proto3" json:"worker_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1064,13 @@ func (x *MirrorClaim) GetIsCoordinator() bool {
 		return x.IsCoordinator
 	}
 	return false
+}
+
+func (x *MirrorClaim) GetWorkerCount() uint32 {
+	if x != nil {
+		return x.WorkerCount
+	}
+	return 0
 }
 
 var File_internal_model_protocol_mirror_proto protoreflect.FileDescriptor
@@ -1152,7 +1161,7 @@ const file_internal_model_protocol_mirror_proto_rawDesc = "" +
 	"\rrunning_tasks\x18\x05 \x03(\rR\frunningTasks\x12%\n" +
 	"\x0efinished_tasks\x18\x06 \x03(\rR\rfinishedTasks\x12'\n" +
 	"\x0frequested_count\x18\a \x01(\rR\x0erequestedCount\x120\n" +
-	"\x14dependent_task_count\x18\b \x01(\rR\x12dependentTaskCount\"\x9d\x01\n" +
+	"\x14dependent_task_count\x18\b \x01(\rR\x12dependentTaskCount\"\xc0\x01\n" +
 	"\vMirrorClaim\x12\x14\n" +
 	"\x05phase\x18\x01 \x01(\x04R\x05phase\x12\x1e\n" +
 	"\n" +
@@ -1160,7 +1169,8 @@ const file_internal_model_protocol_mirror_proto_rawDesc = "" +
 	"generation\x12\x14\n" +
 	"\x05tasks\x18\x03 \x03(\rR\x05tasks\x12\x1b\n" +
 	"\tnext_task\x18\x04 \x01(\rR\bnextTask\x12%\n" +
-	"\x0eis_coordinator\x18\x05 \x01(\bR\risCoordinatorB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0eis_coordinator\x18\x05 \x01(\bR\risCoordinator\x12!\n" +
+	"\fworker_count\x18\x06 \x01(\rR\vworkerCountB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_mirror_proto_rawDescOnce sync.Once
