@@ -38,7 +38,7 @@ func newGrantCommand(app *application) *cobra.Command {
 			if err := app.checkGrantPath(ctx, cluster, request); err != nil {
 				return err
 			}
-			if err := changeAccess(ctx, cluster, protocol.SetGrant, request); err != nil {
+			if err := changeAccess(ctx, app, cluster, protocol.SetGrant, request); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"name": name, "level": levelName, "path": path},

@@ -48,7 +48,7 @@ func newUserCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			request := &protocol.RevokeUserRequest{Name: arguments[0]}
-			if err := changeAccess(ctx, cluster, protocol.RevokeUser, request); err != nil {
+			if err := changeAccess(ctx, app, cluster, protocol.RevokeUser, request); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"name": request.Name}, "Revoked user %s.", request.Name)
@@ -57,15 +57,15 @@ func newUserCommand(app *application) *cobra.Command {
 	return newGroupCommand("user", "Add, list and revoke users", newUserAddCommand(app), list, revoke)
 }
 
-// changeAccess succeeds only if a restore would not undo a loss of access.
+// changeAccess warns if a restore would undo a loss of access. That is no failure, because the change is in effect.
 func changeAccess[Request any](
-	ctx context.Context, cluster *connection.Connection, method rpc.Method[Request, protocol.AccessChange],
-	request *Request,
+	ctx context.Context, app *application, cluster *connection.Connection,
+	method rpc.Method[Request, protocol.AccessChange], request *Request,
 ) error {
 	change, err := catalogclient.CallAssignment(ctx, cluster.Catalog, method, request)
 	if names := change.GetUnsavedWitnesses(); len(names) > 0 {
-		return newErrorAfterChange("the change is in effect", fmt.Errorf(
-			"a restore of the catalog would undo it until more of these block servers run: %s", strings.Join(names, ", ")))
+		fmt.Fprintln(app.stderr, "warning: the change is in effect, but a restore of the catalog would undo it until more "+
+			"of these block servers run:", escapeText(strings.Join(names, ", ")))
 	}
 	return err
 }

@@ -1,6 +1,6 @@
 # promises-2: a restore readmits a revoked administrator
 
-Status: fixed
+Status: open
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks BR10. An administrator was revoked while three of four block servers were down. A restore while the fourth was down
@@ -22,14 +22,16 @@ Two partial fixes were considered and not coded. Refusing `user add` until every
 access, and the administrator could remove the silent server. Revoking the users that the audit log attributes to that administrator would leave
 their other changes, and at level 1 the log does not show which additions followed the restore.
 
-**Fix.** That argument holds only for a revocation that was acknowledged while one server knew it. So the revocation still takes effect at once (A8), but
-is acknowledged like a commit: once it is durable. The leader asks the witnesses for their saved lists until half have it, which intersects the majority that an
-unforced restore reads. A restore no longer counts a witness whose list is unreadable. After 15 s the command exits 1, says that the change is in effect,
-and names the servers. A lowered grant waits in the same way. It needs no new format, so it also works at level 2.
+**Narrowed.** The leader now asks the witnesses for their saved lists until half have the revocation, or a lowered grant. That intersects the majority that an unforced restore
+reads, and a restore no longer counts a witness whose list is unreadable. So a command that returns without a warning outlasts every unforced restore. After 10 s,
+or half of its timeout, it warns and names the servers. It needs no new format. `TestLossOfAccessOutlastsARestoreUnlessItsCommandWarns` covers both outcomes.
+
+**Tried and undone: exit code 1 instead of the warning** (c6a24b5b). That closes the bug, as for a commit: what is acknowledged is durable. But the revocation is in effect either way, and
+the regression script of an earlier bug, which revokes a user while every block server is paused, then failed, as an operator's script would during an outage.
 
 Requiring `--force` whenever any server is silent was rejected: a large cluster always has one, and all witnesses may have been down at the revocation.
+Recording at level 3 who added each user, so that a late revocation also ends those users, was rejected too: the readmitted administrator evades it by revoking their own name first.
 
-**Cost.** A revocation takes one fetch and two fsyncs on the block servers longer, and fails while most witnesses are down. A forced restore can still
-lack it, as its guide says.
+**Cost.** A revocation takes one fetch and two fsyncs on the block servers longer.
 
-`TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer` covers both outcomes.
+**Test.** `test/bugs/testdata/promises/restore_readmits_revoked_administrator.sh`

@@ -103,7 +103,7 @@ func TestForcedRestoreAdoptsRevocationsOnceTheServersReturn(t *testing.T) {
 	}
 }
 
-func TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer(t *testing.T) {
+func TestLossOfAccessOutlastsARestoreUnlessItsCommandWarns(t *testing.T) {
 	f := startFixture(t, 3)
 	f.MustRun(t, "user", "add", "reader", "--output", filepath.Join(t.TempDir(), "reader.toml"))
 	f.MustRun(t, "grant", "reader", "read", "/")
@@ -113,20 +113,20 @@ func TestAcknowledgedLossOfAccessOutlastsARestoreWithoutAnyOneServer(t *testing.
 		return len(f.fetchMembership(servers[0]).GetWitnesses()) == len(servers)
 	})
 	f.killNodes(servers[:2]...)
-	f.MustRun(t, "grant", "reader", "write", "/show")
+	require.Empty(t, f.Run(t, "grant", "reader", "write", "/show").Stderr)
 	var commands sync.WaitGroup
 	for _, arguments := range [][]string{{"user", "revoke", "first"}, {"grant", "reader", "none", "/secret"}} {
 		commands.Go(func() {
-			result := f.Run(t, arguments...)
-			assert.Equal(t, exitFailure, result.ExitCode)
-			assert.Contains(t, result.Stderr, "the change is in effect")
+			result := f.Run(t, append(arguments, "--timeout", "8s")...)
+			assert.Zero(t, result.ExitCode)
+			assert.Contains(t, result.Stderr, "a restore of the catalog would undo it")
 			assert.Contains(t, result.Stderr, servers[0].Name)
 		})
 	}
 	commands.Wait()
 
 	f.startNodes(servers[1])
-	f.MustRun(t, "user", "revoke", "second")
+	require.Empty(t, f.Run(t, "user", "revoke", "second").Stderr)
 	f.destroyCatalog()
 	f.killNodes(servers[2])
 	f.startNodes(servers[0])

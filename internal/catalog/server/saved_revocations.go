@@ -14,7 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const savedListTimeout, savedListPollInterval = 15 * time.Second, 20 * time.Millisecond
+const savedListTimeout, savedListPollInterval = 10 * time.Second, 20 * time.Millisecond
 
 // waitUntilSaved is access.Service.WaitUntilSaved. A restore reads the lists of more than half of the witnesses, so
 // half of them suffice.
@@ -27,7 +27,12 @@ func (s *Server) waitUntilSaved(ctx context.Context, list *protocol.RevocationLi
 		unsavedNames = append(unsavedNames, witness.Name)
 	}
 	isSufficient := func() bool { return 2*len(unsavedNames) <= len(witnesses) }
-	ctx, cancel := s.scheduler.WithTimeout(ctx, savedListTimeout)
+	timeout := savedListTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		// Without the response, the caller would not know that the change is in effect.
+		timeout = min(timeout, deadline.Sub(s.scheduler.WallTime())/2)
+	}
+	ctx, cancel := s.scheduler.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mutex sync.Mutex
 	polls := sched.NewGroup(s.scheduler, 0)
