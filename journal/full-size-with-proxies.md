@@ -147,7 +147,7 @@ Deferred purges keep up to six cycles of garbage, and the cycles took 40 to 80 s
 cycle freed nothing. The next one began with the stores at 91%. Once they were full, its workers fetched 1,000 to 8,000 nodes a second in all, against 150,000 before. Meanwhile clients asked for writable partitions 15,800 times a second,
 block servers refused 8,900 requests a second, up to 2,700 on one host, and leadership moved three times. That each round of a mark waited for those hosts is a guess ([full-1](bugs/bug-full-1-full-cluster-under-load-stalls-gc.md)).
 
-## What stands in the way
+### What stood in the way
 
 | obstacle | measurement |
 | --- | --- |
@@ -163,3 +163,50 @@ For the next run: put the ramp and the strict writers before the overload, give 
 **The fourth question,** written before run 4: with hedged marks, a quiet full cluster, a faster failover, staged commits and serial patches, do the limits return in time after each fault, and does GC survive the overload and
 the power loss? At which rate does the cluster fail, and do the limits hold when all file data bypasses the proxies? Three starved load hosts made 1.13 of run 3's 1.61% of slow reads, so is the reads' tail gone on 64 smaller load hosts?
 Each of these failed only with 10,000 clients' packets and hosts of unequal speed, so the servers are the same. Half of the load hosts have 4 cores and half 6, and one block server host of each rack runs with `GOMAXPROCS=1`. The phases are short, about 11 minutes in all.
+
+## Run 4, on 9eee8f7f
+
+One run of 264 core-hours, with 10,176 clients in 192 processes, as 128 users. **The measurement changed:** `studio` had counted, as part of a publish, its own wait after the acknowledgement for the expected content
+of the clone's source. That wait was most of run 3's "slow backlog". A publish now ends at its acknowledgement, as its definition says, so the publishes' tails of runs 1 to 3 are not comparable.
+
+**The answer:** the target's limits held for 100 s, the reads' by 2 ms. A paused leader and lost proxies cost 4 s. Merges and strict writers met their rows. GC no longer stalls, but **it fell behind, and the stores filled again** at second 600.
+The latency limits fail between 6,000 and 9,000 publishes a second, and the throughput ends near 9,100 publishes and 67,000 reads.
+
+| phase | publish p50; p99 | read p50; p99 | read p99 of the median load host | failed | within the limits from second | required |
+| --- | --- | --- | --- | --- | --- | --- |
+| all clients start, 30 s | 68; 420 ms | 24; 280 ms | 250 ms | 0 | **never** | 60 |
+| target, 100 s | 75; 270 ms | 25; 98 ms | 70 ms; 55 of 64 within 100 | 0 | | |
+| leader killed, 40 s | 76; 790 ms | 26; 330 ms | 280 ms | 0 | **never** | 5 |
+| leader paused | 77 ms; 2.2 s | 27; 780 ms | 770 ms | 0 | 4 | 5 |
+| a quarter of the proxies killed | 72; 230 ms | 26; 100 ms | 85 ms | 0 | 4 | 5 |
+| 2,800 merged commits a second, whose p99 was 350 ms | 79; 260 ms | 27; **110 ms** | 87 ms | 0 | | |
+| 64 large commits: 5.4 a second, none failed, **overtaken by 4 s** | 89; 290 ms | 31; **120 ms** | 120 ms | 0 | | |
+| 3,000 strict writers, at 804 a second | 69; 220 ms | 25; 90 ms | 78 ms | 0 | | |
+| 9,000 publishes a second | 160 ms; 2.5 s | 50 ms; 1.3 s | | 0.1% | | |
+| four times the load: 7,827 publishes and 50,862 reads a second were timely | 170 ms; 21 s | 62 ms; 22 s | | 60%; 56% | **11** after its end | 10 |
+| power loss | 120 ms; 29 s | 34 ms; 29 s | | 9% | 55 | 60 |
+| the first 35 s of direct transfers from 8 KiB, with 48,800 dials a second | 200 ms; 2.2 s | 62 ms; 1.2 s | | 10%, for space | | |
+
+Both "never"s are the steady tail: the reads' p99 was back at 130 ms 2 s after the start and the kill, and then varied between 66 and 480 ms by the second.
+
+| target, ms | limit | typical | slowest 1% |
+| --- | --- | --- | --- |
+| publish | 22 | **75** | 406 |
+| lookup; tree walk; put; commit | 6; 4; 5; 7 | 17; 7; 15; 33 | 71; 49; 134; 92 |
+| read | 10 | **25** | 165 |
+| lookup; tree walk and data | 6; 4 | 15; 8 | 78; 68 |
+
+| cores: target; four times the load | in cowstore | in the tunnel and the kernel | waiting for disks | stolen | idle |
+| --- | --- | --- | --- | --- | --- |
+| block servers, 360 | 60; 104 | 72; 111 | 14; 12 | 24; 25 | 190; 108 |
+| proxies, 192 | 37; 52 | 59; 75 | 0 | 12; 23 | 85; 42 |
+| replicas, 40 | 13; 19 | 6; 6 | 1 | 3; 1 | 17; 13 |
+| clients, 320 | 47; 85 | 40; 64 | 0 | 27; 22 | 207; 147 |
+
+That is 26 ms in our processes for each publish with its reads. The last ones were last by host again: 8 of the 64 load hosts lost over 1.2 cores, four of each size, so smaller hosts are starved as often, but each is less of the load.
+Block servers with `GOMAXPROCS=1` used 0.44 cores a host instead of 0.51, for 4% fewer requests.
+
+**Checks.** All 192 load processes ended by themselves and reported no wrong answer, and the 64 fill files were intact. **Three of the four histories failed,** each on one property: after the power loss, garbage was past
+its 227 s while `status` was healthy. The verification on the block servers had checked the indexes of 1.37 million versions, without damage, when its 60 s ended.
+
+**Space.** The stores held 346 GB at the start, 575 GB at second 220 and 793 GB before the power loss. Most cycles swept 250 MB/s against 1,200 written, and from the overload on a cycle took 60 to 80 s and freed about 20 GB.
