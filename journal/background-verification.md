@@ -34,6 +34,22 @@ Single runs, 12 block servers on one shared 8-core VM, stores on tmpfs, small fi
 
 Neither hard disks nor the studio's size were measured.
 
+## At 1,200 servers
+
+The index pass had checked 1.37 million versions and 24.6 million blocks when its minute ended. A walk read 256 nodes at a time, and asked each store separately, so among 1,200 stores a request carried one or two blocks.
+The cost was therefore that of about ten million requests, by estimate. Batches also ended at 1,024 versions, so a family of several thousand had its shared blocks checked several times.
+
+100 servers on eight shared cores, with 39,919 versions of `studio` in 16 KiB blocks; one run each, on the same data. CPU time is that of all nodes, and for `--lost` includes their handshakes.
+
+| | `verify --lost`: requests; CPU | `verify --start`, both passes | a whole estimate of `df` |
+| --- | --- | --- | --- |
+| before | 116,633; 39 s | 244,754; 79 s | 51,660; 22 s |
+| batches of up to 8,192 versions that end with a family; 4 MiB of nodes at a time; 256 reads in a request | 21,793; 20 s | 43,586; 39 s | 11,424; 13 s |
+| **32 MiB of nodes at a time** | 4,747; 14 s | 9,952; 27 s | 2,635; 9 s |
+
+Blocks checked fell from 699,000 to 502,000. The largest process reached 237 MiB. With 30 servers stopped, the commands before and after, against the new servers, printed the same ranges for 38,113 versions: `--lost` checks the
+damaged versions of a large batch again, 1,024 at a time, because they share the response's space.
+
 ## Open
 
 - `--start` always covers the whole cluster, and `--status` has counts. The names come from `verify --lost`.

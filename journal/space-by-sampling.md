@@ -34,7 +34,7 @@ Single runs of `time cowstore df` on one shared 8-core VM, with the stores on tm
 | 6 servers, 200 files of 256 MiB, 1,755 versions, idle | 0.14 s |
 | the same under `bench studio --rate 30`, at a load average of 200 to 300 | 0.4, 1.0 and 1.4 s, of which two showed the previous estimate |
 
-Nothing ran at the studio's size. There, 8,192 families on hard disks will outlast the first request, which then shows only the totals.
+At the studio's size, 8,192 families on hard disks will outlast the first request, which then shows only the totals.
 
 ## Days until full
 
@@ -58,3 +58,6 @@ The 1.4 s were a connection, a list of the servers and then a wait of 600 ms, on
 had nothing to show within that time, so the leader also estimates after each hour without a request. That is at most two minutes of node reads on 16 servers. A new leader still begins without a result.
 
 `scripts/time_operator_commands.sh` times the commands beside `studio`. On six shared cores at a load average of 60, with 16 servers of 3 stores, eight runs of `df` took 127 to 263 ms. With a rack down, one took 595 ms.
+
+On 1,200 servers under 6,000 publishes/s, eight runs took 516 to 535 ms; `status` 88 to 306, `store ls` 55 to 91, `top` 2.7 s with its 2 s of counting, and a rack's maintenance 0.8 s. **Those eight showed only the totals:** the leader was minutes
+old, and the first estimate outlasted their four seconds. Its walks have since become [cheaper](background-verification.md#at-1200-servers).

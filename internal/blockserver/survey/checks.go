@@ -16,7 +16,7 @@ import (
 
 const (
 	// A request has up to maxLookupCount lookups, or maxReadCount reads of up to about maxReadBytes in all.
-	maxLookupCount, maxReadCount, maxReadBytes = 2048, 16, 8 << 20
+	maxLookupCount, maxReadCount, maxReadBytes = 2048, 256, 8 << 20
 	maxConcurrentRequests                      = 64
 	// requestTimeout allows for a disk whose background class is busy. A server that stops is noticed sooner.
 	requestTimeout = 10 * time.Minute

@@ -16,6 +16,7 @@ const (
 	maxRangeCount = 1 << 19
 	// maxRememberedCount bounds the results of data blocks that a survey keeps for the versions that share them.
 	maxRememberedCount = 1 << 18
+	maxDataCheckCount  = 1 << 16
 )
 
 type byteRange struct{ start, end int64 }
@@ -93,11 +94,22 @@ func (s *damageSurvey) checkBatch(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	s.countResults(nodeChecks)
+	for len(leaves) > 0 && err == nil {
+		leaves, err = s.checkLeaves(ctx, leaves)
+	}
+	return err
+}
+
+// checkLeaves checks the data of the first leaves, up to about maxDataCheckCount new blocks, and returns the others.
+func (s *damageSurvey) checkLeaves(ctx context.Context, leaves []leaf) (remaining []leaf, err error) {
 	if len(s.dataChecks) > maxRememberedCount {
 		clear(s.dataChecks)
 	}
 	var newChecks []*check
-	for _, current := range leaves {
+	count := 0
+	for ; count < len(leaves) && len(newChecks) < maxDataCheckCount; count++ {
+		current := leaves[count]
 		current.visitSlots(func(_ int, slot tree.Slot) {
 			for _, group := range tree.GroupByBlock(slot.ListSlices()) {
 				if key := (dataKey{current.family, group[0].Range}); s.dataChecks[key] == nil {
@@ -108,9 +120,17 @@ func (s *damageSurvey) checkBatch(ctx context.Context) error {
 		})
 	}
 	if err := s.runChecks(ctx, newChecks, s.depth); err != nil {
-		return err
+		return nil, err
 	}
-	for _, finished := range slices.Concat(nodeChecks, newChecks) {
+	s.countResults(newChecks)
+	for index := 0; index < count && s.hasLostData; index++ {
+		s.recordLostSlices(leaves[index])
+	}
+	return leaves[count:], nil
+}
+
+func (s *damageSurvey) countResults(checks []*check) {
+	for _, finished := range checks {
 		s.response.BlockCount++
 		s.hasLostData = s.hasLostData || finished.copyCount == 0
 		if s.depth == protocol.CheckDepth_CHECK_DEPTH_ALL_COPIES && finished.copyCount > 0 &&
@@ -118,10 +138,6 @@ func (s *damageSurvey) checkBatch(ctx context.Context) error {
 			s.response.DegradedBlockCount++
 		}
 	}
-	for index := 0; index < len(leaves) && s.hasLostData; index++ {
-		s.recordLostSlices(leaves[index])
-	}
-	return nil
 }
 
 func (s *damageSurvey) recordLostSlices(current leaf) {

@@ -8,8 +8,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-// nodeBatchSize nodes are read at a time. They have up to 65,536 pointers at the default fanout.
-const nodeBatchSize = 256
+// Up to maxBatchNodeCount nodes of about maxBatchNodeBytes in all are read at a time. That is a few for each
+// of 1,200 servers, so they share requests.
+const maxBatchNodeCount, maxBatchNodeBytes = 16384, 32 << 20
 
 // subtreeKey holds everything that a subtree's content depends on, so a malformed tree shares no result with a sound
 // one.
@@ -86,14 +87,14 @@ func (w *walker) addSubtree(key subtreeKey) *subtree {
 // readBatch reads the next nodes, and returns their checks and the leaves among them.
 func (w *walker) readBatch(ctx context.Context) (checks []*check, leaves []leaf, err error) {
 	var nodes []*subtree
-	for len(w.stack) > 0 && len(nodes)+len(leaves) < nodeBatchSize {
+	for byteCount := 0; len(w.stack) > 0 && len(nodes)+len(leaves) < maxBatchNodeCount && byteCount < maxBatchNodeBytes; {
 		next := w.stack[len(w.stack)-1]
 		switch w.stack = w.stack[:len(w.stack)-1]; {
 		case w.isSkipped != nil && w.isSkipped(next.family):
 		case next.level == 0:
 			leaves = append(leaves, leaf{subtree: next})
 		default:
-			nodes = append(nodes, next)
+			nodes, byteCount = append(nodes, next), byteCount+int(next.pointer.Length)
 			checks = append(checks, &check{selection: block.SelectBlock(next.family, next.pointer), isNode: true})
 		}
 	}

@@ -44,19 +44,23 @@ func newUnconfirmedBlockError() error {
 		"server that answers has all of its blocks: `cowstore status` names those that are down")
 }
 
-func (s *Server) surveyVersions(ctx context.Context, versions []*protocol.VersionRoot) (uint64, error) {
+func (s *Server) surveyVersions(ctx context.Context, versions []*protocol.VersionRoot) (damaged uint64, err error) {
 	pool := surveyclient.NewPool(s.scheduler, s.options.Caller, s.listNodes(), surveyServerCount)
-	for _, batch := range surveyclient.SplitIntoBatches(versions) {
+	batcher := pool.NewBatcher(func(batch []*protocol.VersionRoot) error {
 		request := &protocol.SurveyVersionsRequest{Versions: batch, Depth: protocol.CheckDepth_CHECK_DEPTH_INDEX}
 		switch response, err := surveyclient.Call(ctx, pool, protocol.SurveyVersions, request); {
 		case err != nil || len(response.Damaged) > 0 && response.Damaged[0].HasSilentHolder:
-			return 0, newUnconfirmedBlockError()
+			return newUnconfirmedBlockError()
 		case len(response.Damaged) > 0:
-			return response.Damaged[0].Version, errcode.Corrupt.Errorf("no block server has the bytes at offset=%d",
-				response.Damaged[0].Ranges[0].Offset)
+			damaged = response.Damaged[0].Version
+			return errcode.Corrupt.Errorf("no block server has the bytes at offset=%d", response.Damaged[0].Ranges[0].Offset)
 		}
+		return nil
+	})
+	if err = batcher.AddVersions(versions); err == nil {
+		err = batcher.Flush()
 	}
-	return 0, nil
+	return damaged, err
 }
 
 func (s *Server) lookUpRoots(ctx context.Context, versions []*protocol.VersionRoot) (uint64, error) {

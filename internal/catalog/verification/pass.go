@@ -3,6 +3,7 @@ package verification
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -49,11 +50,13 @@ func (s *Service) runPasses(ctx context.Context) {
 
 // batch is one call of protocol.SurveyVersions.
 type batch struct {
-	versions []*protocol.VersionRoot
-	// response and err are set before finished is closed.
-	response *protocol.SurveyVersionsResponse
-	err      error
-	finished chan struct{}
+	versionCount int
+	// end is the position after its versions.
+	end *protocol.VersionKey
+	// response and err are set before isFinished.
+	response   *protocol.SurveyVersionsResponse
+	err        error
+	isFinished atomic.Bool
 }
 
 // pass is one attempt at the rest of a pass.
@@ -64,7 +67,8 @@ type pass struct {
 	isRecorded bool
 	recordTime time.Duration
 	// pending is in order of position.
-	pending []*batch
+	pending       []*batch
+	batchFinished sched.Signal
 }
 
 func (s *Service) runPass(ctx context.Context, current *protocol.Verification) error {
@@ -74,35 +78,39 @@ func (s *Service) runPass(ctx context.Context, current *protocol.Verification) e
 		return err
 	}
 	pool := surveyclient.NewPool(scheduler, s.options.Caller, s.options.ListNodes(), maxServerCount)
-	calls, permits := sched.NewGroup(scheduler, 0), sched.NewSemaphore(scheduler, pool.CountServers())
+	calls := sched.NewGroup(scheduler, 0)
 	defer func() { _ = calls.Wait() }() // Each batch has its own error.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	p := &pass{Service: s, progress: current, isRecorded: true, recordTime: scheduler.Now()}
+	p := &pass{
+		Service: s, progress: current, isRecorded: true, recordTime: scheduler.Now(), batchFinished: sched.NewSignal(),
+	}
+	batcher := pool.NewBatcher(func(versions []*protocol.VersionRoot) error {
+		last := versions[len(versions)-1]
+		next := &batch{
+			versionCount: len(versions), end: &protocol.VersionKey{Family: last.Root.Family, Version: last.Version + 1},
+		}
+		p.pending = append(p.pending, next)
+		calls.Go(func() error {
+			request := &protocol.SurveyVersionsRequest{Versions: versions, Depth: current.Depth}
+			next.response, next.err = surveyclient.Call(ctx, pool, protocol.SurveyVersions, request)
+			next.isFinished.Store(true)
+			p.batchFinished.Notify()
+			return nil
+		})
+		return p.collectBatches(ctx, pool.CountServers()-1)
+	})
 	for from, hasMore := current.Position, true; hasMore; hasMore = from != nil {
 		page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.VersionRootPage, error) {
 			return namespace.ListVersionRoots(reader, &protocol.ListVersionRootsRequest{From: from})
 		})
-		if err != nil {
+		if err = cmp.Or(err, batcher.AddVersions(page.GetVersions())); err != nil {
 			return err
 		}
-		for _, versions := range surveyclient.SplitIntoBatches(page.Versions) {
-			next, request := &batch{versions: versions, finished: make(chan struct{})},
-				&protocol.SurveyVersionsRequest{Versions: versions, Depth: current.Depth}
-			p.pending = append(p.pending, next)
-			calls.Go(func() error {
-				defer close(next.finished)
-				if next.err = permits.Acquire(ctx); next.err == nil {
-					defer permits.Release()
-					next.response, next.err = surveyclient.Call(ctx, pool, protocol.SurveyVersions, request)
-				}
-				return nil
-			})
-			if err := p.collectBatches(ctx, pendingCountPerServer*pool.CountServers()); err != nil {
-				return err
-			}
-		}
 		from = page.Next
+	}
+	if err := batcher.Flush(); err != nil {
+		return err
 	}
 	if err := p.collectBatches(ctx, 0); err != nil {
 		return err
@@ -110,21 +118,29 @@ func (s *Service) runPass(ctx context.Context, current *protocol.Verification) e
 	return p.finishPass(ctx)
 }
 
-// collectBatches adds the results of the oldest batches to the progress, until at most maxCount remain.
-func (p *pass) collectBatches(ctx context.Context, maxCount int) error {
-	scheduler := p.options.Scheduler
-	for len(p.pending) > maxCount {
-		if oldest := p.pending[0]; scheduler.Wait(ctx, oldest.finished, progressInterval) {
-			if err := p.addResult(oldest); err != nil {
+// collectBatches adds the results of the oldest batches to the progress, until at most maxRunningCount are running and
+// pendingCountPerServer times as many remain.
+func (p *pass) collectBatches(ctx context.Context, maxRunningCount int) error {
+	for {
+		for ; len(p.pending) > 0 && p.pending[0].isFinished.Load(); p.pending = p.pending[1:] {
+			if err := p.addResult(p.pending[0]); err != nil {
 				return err
 			}
-			p.pending = p.pending[1:]
 		}
 		if err := cmp.Or(ctx.Err(), p.recordProgress(ctx)); err != nil {
 			return err
 		}
+		runningCount := 0
+		for _, sent := range p.pending {
+			if !sent.isFinished.Load() {
+				runningCount++
+			}
+		}
+		if runningCount <= maxRunningCount && len(p.pending) <= pendingCountPerServer*maxRunningCount {
+			return nil
+		}
+		p.options.Scheduler.Wait(ctx, p.batchFinished, progressInterval)
 	}
-	return nil
 }
 
 // addResult ignores a damaged version that has been purged since it was listed, because its blocks may have been freed.
@@ -133,9 +149,8 @@ func (p *pass) addResult(finished *batch) error {
 		return finished.err
 	}
 	p.failure.Store(nil)
-	last := finished.versions[len(finished.versions)-1]
-	p.progress.Position, p.isRecorded = &protocol.VersionKey{Family: last.Root.Family, Version: last.Version + 1}, false
-	p.progress.VersionCount += int64(len(finished.versions))
+	p.progress.Position, p.isRecorded = finished.end, false
+	p.progress.VersionCount += int64(finished.versionCount)
 	p.progress.BlockCount += finished.response.BlockCount
 	p.progress.DegradedBlockCount += finished.response.DegradedBlockCount
 	return p.options.Database.ReadLocal(func(reader state.Reader) error {

@@ -13,6 +13,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/surveyclient"
 )
 
+// maxPreciseVersionCount bounds the requests whose ranges are reported. The versions of a request share the space for
+// ranges in its response, so the damaged ones of a larger request are checked again.
+const maxPreciseVersionCount = 1024
+
 // LostVersion is a version with bytes of which no running server has a copy.
 type LostVersion struct {
 	Path    string           `json:"path"`
@@ -39,18 +43,20 @@ func ListLostVersions(
 	var mutex sync.Mutex
 	lost := []LostVersion{}
 	calls := sched.NewGroup(sched.System, pool.CountServers())
-	err := visitRootPages(ctx, catalog, path, func(versions []*protocol.VersionRoot) error {
-		for _, batch := range surveyclient.SplitIntoBatches(versions) {
-			calls.Go(func() error {
-				found, err := findLostVersions(ctx, catalog, pool, batch)
-				mutex.Lock()
-				defer mutex.Unlock()
-				lost = append(lost, found...)
-				return err
-			})
-		}
+	batcher := pool.NewBatcher(func(batch []*protocol.VersionRoot) error {
+		calls.Go(func() error {
+			found, err := findLostVersions(ctx, catalog, pool, batch)
+			mutex.Lock()
+			defer mutex.Unlock()
+			lost = append(lost, found...)
+			return err
+		})
 		return calls.Err()
 	})
+	err := visitRootPages(ctx, catalog, path, batcher.AddVersions)
+	if err == nil {
+		err = batcher.Flush()
+	}
 	if err = cmp.Or(err, calls.Wait()); err != nil {
 		return nil, err
 	}
@@ -101,6 +107,20 @@ func findLostVersions(
 	var versions []uint64
 	for _, damage := range response.Damaged {
 		versions = append(versions, damage.Version)
+	}
+	if len(batch) > maxPreciseVersionCount {
+		slices.Sort(versions)
+		damaged := slices.DeleteFunc(batch, func(root *protocol.VersionRoot) bool {
+			_, isDamaged := slices.BinarySearch(versions, root.Version)
+			return !isDamaged
+		})
+		for part := range slices.Chunk(damaged, maxPreciseVersionCount) {
+			found, err := findLostVersions(ctx, catalog, pool, part)
+			if lost = append(lost, found...); err != nil {
+				return nil, err
+			}
+		}
+		return lost, nil
 	}
 	descriptions, err := surveyclient.DescribeVersions(ctx, catalog, versions)
 	for _, damage := range response.Damaged {

@@ -42,7 +42,7 @@ var GetClientLoad = rpc.NewMethod[MeasureLoadRequest, ClientLoadList](479, "GetC
 
 const (
 	// MaxSurveyedVersionCount bounds SurveyVersionsRequest.Versions.
-	MaxSurveyedVersionCount = 1024
+	MaxSurveyedVersionCount = 8192
 	// MaxDescribedVersionCount keeps the longest paths within one message.
 	MaxDescribedVersionCount = 1024
 )

@@ -24,6 +24,8 @@ const (
 type Pool struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
+	// clusterSize counts the block servers that are up, also those outside the pool.
+	clusterSize int
 
 	mutex   sync.Mutex
 	servers []*server
@@ -39,10 +41,11 @@ type server struct {
 func NewPool(scheduler sched.Scheduler, caller rpc.Caller, nodes []*protocol.NodeStatus, maxServerCount int) *Pool {
 	pool := &Pool{scheduler: scheduler, caller: caller}
 	for _, index := range rand.New(scheduler).Perm(len(nodes)) {
-		if node := nodes[index]; node.Role == protocol.BlockServerRole && node.Up && len(pool.servers) < maxServerCount {
+		if node := nodes[index]; node.Role == protocol.BlockServerRole && node.Up {
 			pool.servers = append(pool.servers, &server{address: node.Address})
 		}
 	}
+	pool.clusterSize, pool.servers = len(pool.servers), pool.servers[:min(len(pool.servers), maxServerCount)]
 	return pool
 }
 
