@@ -31,6 +31,8 @@ turns, at about 25 a second with those round trips. The combiner is only a fast 
 
 **Found by the second row's low median:** the patches waited in the proxy's window for late requests, newest first, and not in the combiner. They also kept other clients' late commits out of it. A request for a turn had never taken a credit.
 
+At full size, beside the main job, 3,000 writers made **804 commits a second** with a p99 of 3.7 s. None failed, and none was overtaken by more than a second.
+
 ## Merges
 
 In the third full-size run a merge spent 99 ms on the leader, which is one and a half batches of about 60 ms: a read barrier, a fold on a follower of 35 to 40 ms, and a log entry of 11. In the slowest 1%, the call took 380 ms.
@@ -39,3 +41,5 @@ A slow fold delays every patch that arrives meanwhile, and a follower had 300 ms
 - **No read barrier** if the leader has each patch's lease and base. Every other decision of a batch is logged.
 - **A second follower** repeats a fold that has taken twice the file's mean. Each has its own transaction, so the loser's nodes are garbage.
 - Folding the next batch during the log entry would save 11 of 60 ms, and nothing in the tail. Not built.
+
+With both, the next full-size run had a p99 of **350 ms** at 2,800 merges a second. It ran on other hosts, and the main job's p99 had fallen from 430 to 260 ms too, so their own gain is not isolated.

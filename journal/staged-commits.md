@@ -49,9 +49,18 @@ While any mount caches a directory, the guard adds about 4 ms. What remains is t
 
 With speculation, all three runs failed: the load generator reached its limit of operations in flight. In these runs the 64 clients also built their transactions in the generator's process, at 140 ms of CPU time each.
 
+## At full size
+
+Beside the main job, all 118 commits succeeded, at 5.4 a second, and no applier had to execute one. Each replica used 1.4 cores more, of 8. Two things were wrong.
+
+- **The reads' p99 rose from 70 to 120 ms on the median host.** The leader gave the followers a third longer than its own preparation. Their appliers then made 10 to 50 batches of reads a second wait for over 25 ms, against under 2 before,
+  and the leader's almost none. So they were presumably waiting at the link for their own preparation. The leader now asks each follower, and waits up to 150 ms.
+- **Some commits were overtaken by 4 s.** Those of 12 hosts took 12 to 19 s where the others took 11. A commit exceeds a proxy's share of the credits, and so needs an empty window. A second one at the same proxy
+  therefore waited until the first had ended, and only then joined the leader's queue. Two proxies, with large shares, cannot show this. A large request that waits now leaves room for another.
+
 ## What stands in the way
 
-- **A replica that lags** gets the prepare entry and the link in one batch, so its applier executes the commit, and it catches up slowly until the burst ends. That was seen once, at a load average of 66.
+- **A replica that lags** by more than the leader's wait gets the prepare entry and the link in one batch, so its applier executes the commit. Before that wait existed, one then stayed behind for the rest of a burst, at a load average of 66.
 - A commit that reads a row which keeps changing, such as a forced write to a busy file or a `Mkdir` of a busy directory, is prepared three times and then executed by the appliers.
 - A commit of up to 1,000 operations is not staged. It applies for up to 9 ms.
 

@@ -48,7 +48,7 @@ var methodsByCallers = map[string]string{
 	"catalog": `SampleBlocks AttributeBlocks
 		CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy WriteBackup GetLocalBackup
 		ForwardAuditRecord FlushAuditQueue ReadAuditArchive
-		OpenStore CloseStore GetKeepalive`,
+		AwaitPreparation OpenStore CloseStore GetKeepalive`,
 	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
 		GetLeaderTime DeliverEnvelopes`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock

@@ -219,6 +219,10 @@ func (s *Service) computeWindows(
 			// Many proxies may begin at once, before any of them is counted.
 			share = min(share, protocol.InitialWindow)
 		}
+		if protocol.Lane(index) == protocol.BulkLane && source.suspendedCosts[index] > 0 {
+			// A request above the share passes only an empty window. It would wait until the suspended ones have ended.
+			share = max(share, protocol.MaxCommitCredits)
+		}
 		size := share + source.suspendedCosts[index]
 		windows.Sizes = append(windows.Sizes, size)
 		hasChanged = hasChanged || differsBy(size, known.Sizes[index], share/changeDivisor)

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -29,6 +30,15 @@ func TestOnlyBusyProxiesDivideALane(t *testing.T) {
 		require.Equal(t, newLanes()[protocol.ReadLane].maxCost/busyCount, windows.Sizes[protocol.ReadLane])
 		require.Equal(t, busyCount*minFlushIntervalPerStream, service.GetFlushInterval())
 	})
+}
+
+func TestLargeCommitThatWaitsLeavesRoomForAnother(t *testing.T) {
+	service := NewService(sched.System)
+	_, cost := protocol.ComputeCredits(protocol.Commit.Descriptor, make([]byte, limits.MaxCommitSize))
+	waiting := request{service: service, proxyName: "proxy", lane: protocol.BulkLane, cost: cost}
+	waiting.suspend()
+	windows, _, _ := service.computeWindows("proxy", &protocol.CreditWindows{})
+	require.Equal(t, 2*cost, windows.Sizes[protocol.BulkLane])
 }
 
 func TestCommitsAreBatchedOnlyAtAHighRateFromManyProxies(t *testing.T) {

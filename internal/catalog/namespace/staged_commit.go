@@ -16,8 +16,8 @@ import (
 const (
 	maxUnstagedOperationCount = 1000
 	maxUnstagedSize           = 512 << 10
-	// operationsPerReservedIndex take about as long to prepare as a busy catalog needs for two entries.
-	operationsPerReservedIndex = 4
+	// operationsPerReservedIndex reserves half a second of a busy log for the largest commit.
+	operationsPerReservedIndex = 3
 	minReservedIndexCount      = 32
 )
 

@@ -152,6 +152,7 @@ func New(options Options) *Server {
 	}
 	server.turns.ExpandPath = namespace.NewPathExpander(database)
 	server.turns.GetVersion = namespace.NewVersionReader(database)
+	database.SetFollowerWait(server.waitForFollowerPreparations)
 	server.admission = newAdmission(scheduler, server.turns.HoldsTurn)
 	server.Credits, server.Watches = credits.NewService(options.Scheduler), server.newWatchHub()
 	server.Access = access.NewService(database, options.Authority)
@@ -293,6 +294,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ReportUnreachable, s.recordUnreachable)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
 	rpc.Handle(mux, protocol.GetSavedRevocations, s.listLoggedRevocations)
+	rpc.Handle(mux, protocol.AwaitPreparation, s.awaitPreparation)
 	rpc.Handle(mux, protocol.GetRevision, s.getRevision)
 	rpc.Handle(mux, protocol.ResolveAssignment, s.Database.ResolveAssignment)
 	mux.Wrap(decodeStartRevision)

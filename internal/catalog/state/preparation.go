@@ -42,6 +42,9 @@ type staging struct {
 	// isLink is indexed by command ID.
 	isLink [256]bool
 
+	// lastWriteCount sizes the next preparation's tables.
+	lastWriteCount atomic.Int64
+
 	preparedLinkCount, unpreparedLinkCount atomic.Uint64
 }
 
@@ -59,24 +62,29 @@ func (m *Machine) GetReservedIndex(command []byte) uint64 {
 }
 
 // newPreparation returns one that has not run. runBody returns no nil.
-func newPreparation(link *statepb.Link, ids Counter, runBody func(*Tx) any) *preparation {
+func (s *staging) newPreparation(link *statepb.Link, ids Counter, runBody func(*Tx) any) *preparation {
 	p := &preparation{link: link, done: make(chan struct{})}
 	p.execute = func(snapshot *view) {
 		private := *snapshot
-		private.private = newWriteBuffer(0, 0)
+		writeCount := int(s.lastWriteCount.Load())
+		private.private = newWriteBuffer(0, writeCount)
 		p.reads = newReadSet(snapshot, private.private)
 		private.reads = p.reads
 		// It has no references, because a change of a ReferenceIndex cannot be prepared.
 		tx := &Tx{view: &private, revision: link.ReservedIndex, output: private.private}
+		tx.undoLog = make([]undoRecord, 0, writeCount)
 		tx.level = readLevel(tx)
 		ids.Set(tx, link.LastId)
 		body := runBody(tx)
+		s.lastWriteCount.Store(int64(len(tx.undoLog)))
+		p.writes = make([]hashedWrite, 0, tx.output.usedSlotCount)
 		for _, address := range tx.output.scanSlots {
 			key, _, _ := tx.output.readRecord(address)
 			p.writes = append(p.writes, hashedWrite{address, hashKey(key)})
 		}
 		slices.SortFunc(p.writes, func(left, right hashedWrite) int { return cmp.Compare(left.address, right.address) })
-		p.reads.snapshot, p.body = nil, body
+		// The body may keep tx, which must not keep the snapshot's buffers.
+		private, p.reads.snapshot, p.body = view{}, nil, body
 	}
 	return p
 }
@@ -125,7 +133,7 @@ func (m *Machine) takePreparation(tx *Tx, link *statepb.Link, ids Counter, runBo
 		return p
 	}
 	m.staging.unpreparedLinkCount.Add(1)
-	p := newPreparation(actual, ids, runBody)
+	p := m.staging.newPreparation(actual, ids, runBody)
 	p.execute(tx.view)
 	return p
 }

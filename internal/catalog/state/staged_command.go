@@ -67,7 +67,7 @@ func (c StagedCommand[Request, Response]) Register(machine *Machine, runBody fun
 			Request:       prepare.Request,
 			ReservedIndex: tx.revision + prepare.IndexDistance, LastId: c.ids.Get(tx) + prepare.IdDistance,
 		}
-		machine.staging.requested = newPreparation(link, c.ids, bindBody(staged))
+		machine.staging.requested = machine.staging.newPreparation(link, c.ids, bindBody(staged))
 		return link, nil
 	})
 	machine.staging.isLink[c.linkCommand.id] = true

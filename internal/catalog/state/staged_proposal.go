@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/klauspost/compress/snappy"
 
@@ -25,9 +26,8 @@ const (
 	reservationFactor = 2
 	maxIndexDistance  = 1 << 16
 	// minIDsPerIndex is the least ratio of a reservation's IDs to its entries.
-	minIDsPerIndex = 8
-	// A follower may take 1/followerDelayDivisor longer than the leader to prepare. After that its applier waits.
-	followerDelayDivisor = 3
+	minIDsPerIndex          = 8
+	preparationPollInterval = 2 * time.Millisecond
 )
 
 // stagingQueue orders a leader's staged commands. One is prepared at a time, so they cannot invalidate each other.
@@ -41,6 +41,27 @@ type stagingQueue struct {
 	preparationLock sharedLock
 	// These count what other commands took during the last preparation.
 	usedIndexCount, usedIDCount uint64
+	// waitForFollowers is nil until SetFollowerWait is called.
+	waitForFollowers func(ctx context.Context, reservedIndex uint64)
+}
+
+// SetFollowerWait sets the function that returns once the followers' WaitForPreparation has, or after a timeout. An
+// applier that reaches a link sooner has to wait, and its reads with it. It precedes the first proposal.
+func (d *Database) SetFollowerWait(wait func(ctx context.Context, reservedIndex uint64)) {
+	d.stagingQueue.waitForFollowers = wait
+}
+
+// WaitForPreparation returns once this replica has prepared the link at reservedIndex, or ctx has ended.
+func (d *Database) WaitForPreparation(ctx context.Context, scheduler sched.Scheduler, reservedIndex uint64) error {
+	for {
+		if p := d.machine.staging.current.Load(); p != nil && p.link.ReservedIndex == reservedIndex {
+			<-p.done // As for disk I/O, no scheduler is involved. The command's own limits bound the time.
+			return nil
+		}
+		if err := sched.Sleep(ctx, scheduler, preparationPollInterval); err != nil {
+			return err
+		}
+	}
 }
 
 // Propose stages request and returns the result of its link. It reserves the link at least minIndexDistance entries
@@ -71,7 +92,7 @@ func (c StagedCommand[Request, Response]) Propose(
 		flow.GetTicket(ctx).Suspend()
 		var link *statepb.Link
 		for count, isValid := 0, false; count < maxPreparationCount && !isValid; count++ {
-			if link, isValid, err = c.prepareLink(ctx, scheduler, database, staged, minIndexDistance); err != nil {
+			if link, isValid, err = c.prepareLink(ctx, database, staged, minIndexDistance); err != nil {
 				return nil, markUnlinked(err)
 			}
 		}
@@ -105,8 +126,7 @@ func (c StagedCommand[Request, Response]) stageSlices(
 
 // prepareLink requires preparationLock. isValid means that link would use the preparation if it were appended now.
 func (c StagedCommand[Request, Response]) prepareLink(
-	ctx context.Context, scheduler sched.Scheduler, database *Database, staged *statepb.StagedRequest,
-	minIndexDistance uint64,
+	ctx context.Context, database *Database, staged *statepb.StagedRequest, minIndexDistance uint64,
 ) (link *statepb.Link, isValid bool, err error) {
 	q := &database.stagingQueue
 	prepare := &statepb.Prepare{
@@ -116,12 +136,12 @@ func (c StagedCommand[Request, Response]) prepareLink(
 	if link, err = c.prepareCommand.Propose(ctx, database, prepare); err != nil {
 		return nil, false, err
 	}
-	startTime, prepared := scheduler.Now(), database.machine.staging.current.Load()
+	prepared := database.machine.staging.current.Load()
 	if prepared != nil {
-		<-prepared.done // As for disk I/O, no scheduler is involved. The command's own limits bound the time.
+		<-prepared.done
 	}
-	if err := sched.Sleep(ctx, scheduler, (scheduler.Now()-startTime)/followerDelayDivisor); err != nil {
-		return nil, false, errcode.Unavailable.Errorf("prepare %s command: %w", c.linkCommand.name, err)
+	if q.waitForFollowers != nil {
+		q.waitForFollowers(ctx, link.ReservedIndex)
 	}
 	err = database.ReadLocal(func(reader Reader) error {
 		q.usedIndexCount = reader.Revision() - (link.ReservedIndex - prepare.IndexDistance)
