@@ -29,8 +29,22 @@ One proxy has no hedges. The columns omit the overload's first two seconds and i
 
 **The cost:** where one admission takes longer than the target delay, a user with one request gets a tenth beside a flood, and no longer half.
 
+## The end of an overload
+
+In the next full-size run the proxies held 77,000 lookups that were up to 3 s old. Their refusals went on for 3 s after the load had fallen, and each held its client back for another second. Lookups now use the rule that block reads had:
+once shedding has begun, they are refused after 200 ms. That rule now ends when a queue has admitted nothing for half of its longest delay, so that an outage is still only a delay.
+
+| three simulated proxies, 12 s of overload, one run each | timely reads in its last 4 s, at 2.6 times the load; at 4 times | p99 of reads in the second second after it, at 4 times |
+| --- | --- | --- |
+| before | 3,080; 2,860 | 4.8 s |
+| refusals after 200 ms (kept) | 3,660; 2,920. A second run had 3,020; 3,140 | 15 ms |
+| the delay of a refusal follows the share of requests that are shed | 2,710; 3,060 | 3 s |
+| both | 3,640; 3,030 | 16 ms |
+
+So the goodput's difference is within the noise. The third row was meant for the last refusals at full size, 50 a second, which made 1% to 3% of the reads late for three more seconds. But they came from five proxies that each still shed 2% to 10%.
+
 ## What stands in the way
 
-- At four times the load those three proxies serve 1,400 to 2,650 timely reads a second. A shed lookup waits 3 s, and such lookups fill the clients' limit on operations in flight.
+- In the first 6 s at four times the load, those three proxies serve 500 to 2,600 timely reads a second.
 - **The case on one machine was not measured again,** because the machine was too busy. In one attempt, at a load average of 60 to 90, the proxies shed almost nothing: the *clients'* processes lacked CPU time. Those shed only from 320 operations in progress on,
   which spares closed loops, and is 280 ms at that rate. None of this changes that.

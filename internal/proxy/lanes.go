@@ -17,6 +17,8 @@ const (
 	readTargetDelay = 20 * time.Millisecond
 	// maxQueueDelay lets the backlog of an election, or of a lost proxy, drain. New requests go first meanwhile.
 	maxQueueDelay = 3 * time.Second
+	// readOverloadDelay replaces it in a lasting overload, whose refusals would otherwise outlast it by maxQueueDelay.
+	readOverloadDelay = 200 * time.Millisecond
 )
 
 // MaxQueuedRequestCount bounds the new and the retried requests that wait for the credits of the leader and a follower.
@@ -27,7 +29,10 @@ const maxWaitingReadCost, maxWaitingWriteCost = 14_000, 4000
 // laneOptions has the queue of each lane. A commit's latency limit is five times a read's, and large requests stay in
 // order. The bounds hold about 3 s of a busy proxy's requests.
 var laneOptions = [protocol.LaneCount]flow.Options{
-	protocol.ReadLane:  {MaxWaitingCost: maxWaitingReadCost, TargetDelay: readTargetDelay, MaxDelay: maxQueueDelay},
+	protocol.ReadLane: {
+		MaxWaitingCost: maxWaitingReadCost, TargetDelay: readTargetDelay, MaxDelay: maxQueueDelay,
+		OverloadDelay: readOverloadDelay,
+	},
 	protocol.WriteLane: {MaxWaitingCost: maxWaitingWriteCost, TargetDelay: 5 * readTargetDelay, MaxDelay: maxQueueDelay},
 	protocol.BulkLane:  {MaxWaitingCost: 1 << 16},
 }

@@ -53,7 +53,8 @@ type Options struct {
 	// which a request is shed. If MaxDelay is 0, each user's requests stay in order, and only MaxWaitingCost sheds any.
 	TargetDelay, MaxDelay time.Duration
 	// OverloadDelay, if not 0, replaces MaxDelay for new requests while the queue is shedding them. A long MaxDelay rides
-	// out a stall, but under a lasting overload its late refusals make all callers pause and resume together.
+	// out a stall, but under a lasting overload its late refusals make all callers pause and resume together. A queue
+	// that has admitted nothing for half of MaxDelay counts as stalled.
 	OverloadDelay time.Duration
 }
 
@@ -89,6 +90,8 @@ type Queue struct {
 	resumeTime time.Duration
 	// sheddingStart and sheddingEnd delimit the current or the last period of shedding.
 	sheddingStart, sheddingEnd time.Duration
+	// stallTime is half of MaxDelay after the last admission, if there is an OverloadDelay.
+	stallTime time.Duration
 }
 
 // New returns an empty Queue.
@@ -209,6 +212,9 @@ func (q *Queue) admitTicket(ticket *Ticket) {
 	ticket.state = ticketRunning
 	q.statistics.RunningCost += ticket.request.Cost
 	q.statistics.AdmittedCount++
+	if q.options.OverloadDelay > 0 {
+		q.stallTime = q.scheduler.Now() + q.options.MaxDelay/2
+	}
 }
 
 func (q *Queue) getClass(ticket *Ticket) *class {
@@ -242,7 +248,8 @@ func (q *Queue) computeTimeout(waiting *waiter) time.Duration {
 		return q.options.MaxDelay
 	}
 	now, maxDelay := q.scheduler.Now(), q.options.MaxDelay
-	if q.options.OverloadDelay > 0 && now < q.sheddingEnd && waiting.ticket.request.Priority == PriorityNormal {
+	if q.options.OverloadDelay > 0 && now < min(q.sheddingEnd, q.stallTime) &&
+		waiting.ticket.request.Priority == PriorityNormal {
 		maxDelay = q.options.OverloadDelay
 	}
 	return max(max(waiting.arrivalTime, q.resumeTime)+maxDelay-now, 0)

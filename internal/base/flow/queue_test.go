@@ -86,11 +86,18 @@ func TestLastingOverloadShedsAfterOverloadDelay(t *testing.T) {
 		queue := New(sched.System, Options{
 			Capacity: 1, MaxWaitingCost: 10, MaxDelay: time.Second, OverloadDelay: 50 * time.Millisecond,
 		})
-		defer queue.TryAcquire(Request{}).Release()
-		for _, step := range []struct{ pause, expectedDelay time.Duration }{
-			{0, time.Second}, {0, 50 * time.Millisecond}, {minCalmTime, time.Second},
+		ticket := queue.TryAcquire(Request{})
+		for _, step := range []struct {
+			isStalled            bool
+			pause, expectedDelay time.Duration
+		}{
+			{false, 0, time.Second}, {true, 0, time.Second}, {false, 0, 50 * time.Millisecond},
+			{false, minCalmTime, time.Second},
 		} {
-			time.Sleep(step.pause)
+			if time.Sleep(step.pause); !step.isStalled {
+				ticket.Release()
+				ticket = queue.TryAcquire(Request{})
+			}
 			start := time.Now()
 			_, err := queue.Acquire(t.Context(), Request{})
 			require.ErrorIs(t, err, errcode.Overloaded)
