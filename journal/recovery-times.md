@@ -60,3 +60,32 @@ A response now waits only until the last request of its socket read has finished
 | after | 28 ms | 8.3 ms | 16,600 to 17,300 |
 
 The model joins the responses of one instant anyway, so it cannot show a gain for lookups. The request's 16 ms stay: 8 would save a commit 5 ms and add 2,300 packets a second at the leader, whose round trip every read waits for.
+
+## The next full-size run
+
+It had these changes, 64 load hosts of 5 cores, and phases of 30 to 100 s, so its differences are not the code's alone.
+
+| | before | after |
+| --- | --- | --- |
+| the target's read p99; publish p99 | 140; 350 ms | 98; 270 ms |
+| a commit's time in the proxy, beyond that in the leader; a lookup's, beyond that in the follower | 25; 7 ms | 16; 5.5 ms |
+| the same in the leader; in the follower | 8; 8 ms | 15; 9 ms |
+| a new leader after the kill | 1 s | under 0.5 s, of which the script's own delay is unknown |
+| seconds until publishes were under 500 ms: kill; pause; overload | 8; 5; 17 | 3; 4; 6 |
+
+**The typical lookup did not get faster,** and a commit only by 5 ms, because the leader's round trip was longer. A follower's confirmation took 3.9 ms in the first seconds, and 6 to 10 ms while the leader sent sweep plans; the correlation was 0.7.
+The leader also sent each heartbeat twice for most of the time. One large entry turns on [the second connection](../internal/catalog/consensus/bypass.go) for 2 s, and a busy leader has a heartbeat in each of its 400 rounds a second.
+That took a third of its CPU time for sending. It now duplicates one heartbeat in 40 ms, which has not been measured at full size.
+
+The tail was again one load host's. It lost 2 to 3.7 of its 5 cores, and had 0.5 to 0.8 of the 1.0% to 1.3% of reads that took over 100 ms. The median host had 0.02% to 0.1%.
+
+**What stops it at 9,000 publishes a second is the proxies' hosts.** From there on each used 2.05 of its 3 cores, 1.25 of them in the kernel and the serial tunnel, at 150,000 to 250,000 segments a second. A read's 64 KiB enter and leave
+its proxy. The appliers used 0.55 to 0.72 of a core.
+
+| context switches for each operation of `studio`, at 37 publishes a second from 63 clients; one run each on a busy 32-core VM | client | proxy |
+| --- | --- | --- |
+| `GOMAXPROCS=5` | 8.5 | 9.1 |
+| `GOMAXPROCS=2` | 6.9 | 8.0 |
+| `GOMAXPROCS=1` | 3.5 | 4.1 |
+
+So over half of the wake-ups are the Go scheduler's, and an operation's 2.3 calls cause little more than one each. The goroutine that watches a quiet client's tries for silence adds at most one by arithmetic, and was left.

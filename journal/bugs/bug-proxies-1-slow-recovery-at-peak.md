@@ -9,3 +9,5 @@ It has no script, because it needs hosts of unequal speed at the full rate.
 After four times the load, reads needed 12 s and publishes 22 s; after a power loss, reads needed 53 s, and publishes had not recovered after 62 s. [Draining a backlog](../draining-a-backlog.md) has the cause.
 
 [At full size](../full-size-with-proxies.md#run-3-on-d9139906) the limits then held 17 s after an overload, and publishes recovered 8 s after the leader's death.
+
+[Most of that was the benchmark's own wait](../recovery-times.md). In the fourth run a paused leader and lost proxies took 4 s, and an overload 11. After the kill, publishes needed 3 s, and one starved load host kept the reads' p99 above its limit.

@@ -18,6 +18,9 @@ const (
 	progressTimeout = time.Second
 	// keepAliveInterval keeps the bypass connected, because a handshake on a saturated link outlasts the election timeout.
 	keepAliveInterval = 5 * time.Second
+	// minHeartbeatInterval separates two duplicates. A busy leader has a heartbeat in each round, for its reads, and the
+	// response to one also confirms all earlier ones.
+	minHeartbeatInterval = 40 * time.Millisecond
 )
 
 // bypass duplicates heartbeats and pings on a second connection while they wait behind entries on the first. Only the
@@ -26,7 +29,7 @@ type bypass struct {
 	envelopes                                        chan core.Envelope
 	backlogDeadline, progressDeadline, keepAliveTime time.Duration
 	getTransferTime                                  func() time.Duration
-	transferTime                                     time.Duration
+	transferTime, nextHeartbeatTime                  time.Duration
 }
 
 func (e *environment) startBypass(address string) *bypass {
@@ -55,11 +58,13 @@ func (e *environment) duplicateIfDelayed(address string, s *sender, envelope cor
 		b.backlogDeadline = now + backlogTimeout
 	}
 	isPing := envelope.Header.GetPing() != nil || envelope.Header.GetPingReply() != nil
-	if !isPing && envelope.Message.GetType() != raftpb.MsgHeartbeat {
+	if !isPing && (envelope.Message.GetType() != raftpb.MsgHeartbeat || now < b.nextHeartbeatTime) {
 		return
 	}
 	if isPing && now >= b.keepAliveTime || now < b.backlogDeadline && b.hasRecentProgress(now) {
-		b.keepAliveTime = now + keepAliveInterval
+		if b.keepAliveTime = now + keepAliveInterval; !isPing {
+			b.nextHeartbeatTime = now + minHeartbeatInterval
+		}
 		select {
 		case b.envelopes <- envelope:
 		default:

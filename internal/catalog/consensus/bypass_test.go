@@ -45,7 +45,9 @@ func TestHeartbeatsBypassALargeEntryOnlyWhileItMoves(t *testing.T) {
 			large := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{{Data: make([]byte, 8<<20)}}}
 			for range 50 {
 				second.callCount.Store(0)
-				for _, message := range []*raftpb.Message{large, {Type: raftpb.MsgHeartbeat.Enum()}} {
+				// Only the first of the heartbeats needs a duplicate.
+				heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum()}
+				for _, message := range []*raftpb.Message{large, heartbeat, heartbeat} {
 					e.Send("follower", core.Envelope{Header: &consensuspb.Header{}, Message: message})
 				}
 				e.flushPackets()
