@@ -12,7 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
-func TestFirstPatchOfCloneOfAgedFileCopiesNoBlock(t *testing.T) {
+func TestFirstPatchesOfCloneOfAgedFileCopyNoBlock(t *testing.T) {
 	const blockCount, blockSize = 64, clienttest.BlockSize
 	content := clienttest.GenerateBlocks(1, blockCount)
 	clienttest.RunWithFile(t, "/aged", content, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
@@ -45,7 +45,10 @@ func TestFirstPatchOfCloneOfAgedFileCopiesNoBlock(t *testing.T) {
 				return transaction.Clone(ctx, "/aged", clonePath)
 			})
 			client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Copy("/aged", copyPath) })
-			require.Less(t, max(cloneBytes, editFile(copyPath)), patchBytes+uint64(blockSize)/2)
+			require.Less(t, cloneBytes, patchBytes+uint64(blockSize)/2)
+			for range 3 {
+				require.Less(t, editFile(copyPath), patchBytes+uint64(blockSize)/2)
+			}
 		}
 	})
 }

@@ -252,10 +252,9 @@ func (t *Transaction) addFile(options operationOptions, base *session.Pin, root 
 		return nil, err
 	}
 	writer.LimitGarbage(transactionPool{t})
-	// The first patch of a clone or a copy uses the headroom: the bytes that it hides belong to the source too. A file's
-	// first version has the ID after its inode's.
-	if base != nil && base.File.Path == options.path && base.File.Version > base.File.Inode+1 {
-		writer.KeepHeadroom()
+	// The first patch of a clone or a copy uses the headroom: the bytes that it hides belong to the source too.
+	if base != nil && base.File.Path == options.path {
+		writer.KeepHeadroom(int(base.File.EditCount))
 	}
 	file := &File{transaction: t, options: options, base: base, writer: writer}
 	if err := t.addOperation(operation{file: file}); err != nil {

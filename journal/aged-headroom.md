@@ -24,6 +24,23 @@ The target is 1.5, so the chosen row only just meets it. The last row's ratio fa
 
 The bound and the format are unchanged. The headroom costs a clone no space while its source exists, because the hidden bytes are the source's. It is kept only by rewriting written slots, so no more merges become stale.
 
+## Headroom that grows with the edits
+
+That ratio was 1.49 to 1.50 in later runs. Nearly all of the extra bytes came from clones that are edited in place, which paid the steady state's price from their second edit on. A model of the slots reproduces
+the measured 16.0 MB as 15.6. These are its MB for each publish, on 200 files of 64 blocks, as the mean of 60 seeds for 150 publishes and of 4 for 3,000.
+
+| headroom in blocks, after n edits in place | new files | aged, 150 publishes | aged, 3,000 |
+| --- | --- | --- | --- |
+| 2 (before) | 10.3 | 15.6 | 19.0 |
+| 1; 1.5 | 10.2 | 16.4; 15.8 | 19.2; 18.9 |
+| up to 3, with a threshold for rewrites that falls as the headroom does | 10.5 | 15.5 | 18.3 |
+| 0.7 up to n = 8, then 2.5 | 10.2 | 13.1 | 17.5 |
+| **0.7 + n/8, up to 3 (chosen, with 0.75)** | 10.2 | 13.2 | 17.6 |
+| 0.7 + n/16, up to 3 | 10.2 | 12.9 | 17.3 |
+
+No rule that sees only the tree gains much, because a clone has its source's tree. The number of edits predicts whether a file will pass its headroom on, so the catalog's entry now counts them, in 3 bytes of an edited
+file's row. The last row needs 37 edits to reach its headroom, for 2% less. Real processes then wrote 10.6 and 13.8 MB in each of three runs, a ratio of **1.30.**
+
 **What remains** is the steady state of a file that is patched in place again and again, and of a chain of clones. With 5% of slack, the block that is cheapest to drop is at most a third dead, so each hidden byte costs at least two copied ones.
 
 **On hard disks,** `studio --aged` with 24 workers made 7.9, 8.4 and 7.0 publishes a second, against 6.4, 6.5 and 5.5 in v0.3.0 beside it: **1.26 times,** where 1.4 is

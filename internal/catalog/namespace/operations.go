@@ -155,9 +155,14 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
 		// whose own write has already made a cycle mark those blocks (R10).
 		putDirtyRow(e.tx, block.FamilyID(kind.Write.Root.Family), HasNewBlocks)
-		return e.writeContent(target, &protocol.FileInfo{
+		editCount := e.countEdits(target.file, kind.Write)
+		err := e.writeContent(target, &protocol.FileInfo{
 			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
 		}, measureSharedBytes(kind.Write, target.file.GetVersion()))
+		if err == nil {
+			target.file.EditCount = editCount
+		}
+		return err
 	case *protocol.Operation_Clone:
 		return e.cloneFile(target, source, precondition, kind.Clone)
 	case *protocol.Operation_Rename:
@@ -188,6 +193,14 @@ func (e *editor) changeTarget(target, source *resolvedPath, operation *protocol.
 		return e.restoreEntry(target, kind.Restore)
 	}
 	return errcode.InvalidArgument.Errorf("operation on %q has no kind that this catalog supports", target)
+}
+
+// countEdits returns the FileInfo.EditCount of the version that write adds to file, which may be nil.
+func (e *editor) countEdits(file *protocol.FileInfo, write *protocol.WriteFile) uint32 {
+	if e.level < feature.Level3 || write.BaseVersion == 0 || write.BaseVersion != file.GetVersion() {
+		return 0
+	}
+	return min(file.EditCount+1, protocol.MaxEditCount)
 }
 
 // checkRoot requires that a new root references only protected blocks of one family (R2, R6), as far as the root's own
@@ -237,7 +250,7 @@ func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo, s
 		return e.createEntry(target, source)
 	}
 	e.addVersion(target, target.String(), source.Root, sharedBytes)
-	target.file.IsContended = source.IsContended
+	target.file.IsContended, target.file.EditCount = source.IsContended, 0
 	return nil
 }
 

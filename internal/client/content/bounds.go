@@ -18,8 +18,9 @@ const (
 	coalesceRatio = 8
 	// The overhead of a leaf is at most 1/overheadDivisor of its bytes.
 	overheadDivisor = 20
-	// Writer.KeepHeadroom leaves headroomBlocks of that, by rewriting slots that are over 1/headroomDeadDivisor dead.
-	headroomBlocks, headroomDeadDivisor = 2, 8
+	// Writer.KeepHeadroom leaves a part of that unused, by rewriting slots that are over 1/headroomDeadDivisor dead. Each
+	// edit adds a step, which makes 3 blocks at protocol.MaxEditCount.
+	initialHeadroomSteps, headroomStepsPerBlock, headroomDeadDivisor = 6, 8, 8
 	// A leaf has at most one slice for this many bytes of block size, so that it stays cheaper to write than a block.
 	blockBytesPerSlice = 128
 	// ancestorOverhead exceeds a leaf's header and its share of the nodes above it.
@@ -156,8 +157,8 @@ func (p *leafPlan) findExcess(headroom int) (hasExcessSlices, hasExcessOverhead 
 // compact marks pieces for copying until the leaf is within its bounds, and returns the edits that it adds.
 func (p *leafPlan) compact() []*slotEdit {
 	blockSize := p.draft.geometry.BlockSize
-	for p.draft.keepsHeadroom {
-		_, lacksHeadroom := p.findExcess(headroomBlocks * blockSize)
+	for p.draft.headroom > 0 {
+		_, lacksHeadroom := p.findExcess(p.draft.headroom)
 		if !lacksHeadroom || !p.flattenWrittenSlot(blockSize/headroomDeadDivisor) {
 			break
 		}

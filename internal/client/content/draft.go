@@ -58,8 +58,8 @@ type draft struct {
 	geometry tree.Root
 	// uploadedBytes is the length of the data blocks and nodes that have been put.
 	uploadedBytes atomic.Int64
-	// keepsHeadroom is set by Writer.KeepHeadroom.
-	keepsHeadroom bool
+	// headroom is set by Writer.KeepHeadroom, in bytes.
+	headroom int
 
 	mutex sync.Mutex
 	state draftState

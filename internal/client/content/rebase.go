@@ -77,7 +77,7 @@ func (w *Writer) buildRebased(
 	if err != nil {
 		return nil, err
 	}
-	target.buffer.draft.keepsHeadroom = w.buffer.draft.keepsHeadroom
+	target.buffer.draft.headroom = w.buffer.draft.headroom
 	if err := applyPatch(ctx, target); err != nil {
 		target.Close()
 		return nil, err

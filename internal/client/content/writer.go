@@ -67,8 +67,14 @@ func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer
 }
 
 // KeepHeadroom makes w compact the leaves that it writes somewhat before their bound on hidden bytes. The clones of
-// its version can then be patched without each repeating a compaction. It must precede the first write.
-func (w *Writer) KeepHeadroom() { w.buffer.draft.keepsHeadroom = true }
+// its version can then be patched without each repeating a compaction. The headroom grows with editCount, the file's
+// earlier edits in place, so a clone that is edited only a few times uses what it has inherited. It must precede the
+// first write.
+func (w *Writer) KeepHeadroom(editCount int) {
+	if d := w.buffer.draft; editCount > 0 {
+		d.headroom = (initialHeadroomSteps + editCount) * d.geometry.BlockSize / headroomStepsPerBlock
+	}
+}
 
 // Size returns the current file size.
 func (w *Writer) Size() int64 { return w.size.Load() }

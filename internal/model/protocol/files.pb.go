@@ -103,6 +103,9 @@ type FileInfo struct {
 	IsDeleted bool `protobuf:"varint,17,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	// Only in the catalog's rows: the revision that wrote the row, or 0 if that was below feature level 3.
 	StartRevision uint64 `protobuf:"varint,18,opt,name=start_revision,json=startRevision,proto3" json:"start_revision,omitempty"`
+	// From feature level 3 on: how many of the file's latest versions were edits of their predecessors, up to
+	// MaxEditCount. It is a hint for the writer of the next one.
+	EditCount uint32 `protobuf:"varint,19,opt,name=edit_count,json=editCount,proto3" json:"edit_count,omitempty"`
 	// Set by ListDirectory without includes_deleted, if the entry has any.
 	OmitsExtendedAttributes bool `protobuf:"varint,24,opt,name=omits_extended_attributes,json=omitsExtendedAttributes,proto3" json:"omits_extended_attributes,omitempty"`
 	// From feature level 3 on. Absent if neither the entry nor its directory had one at its creation.
@@ -265,6 +268,13 @@ func (x *FileInfo) GetIsDeleted() bool {
 func (x *FileInfo) GetStartRevision() uint64 {
 	if x != nil {
 		return x.StartRevision
+	}
+	return 0
+}
+
+func (x *FileInfo) GetEditCount() uint32 {
+	if x != nil {
+		return x.EditCount
 	}
 	return 0
 }
@@ -1079,7 +1089,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x8e\x06\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xad\x06\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -1101,7 +1111,9 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\x12\x1d\n" +
 	"\n" +
 	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12%\n" +
-	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12:\n" +
+	"\x0estart_revision\x18\x12 \x01(\x04R\rstartRevision\x12\x1d\n" +
+	"\n" +
+	"edit_count\x18\x13 \x01(\rR\teditCount\x12:\n" +
 	"\x19omits_extended_attributes\x18\x18 \x01(\bR\x17omitsExtendedAttributes\x121\n" +
 	"\townership\x18( \x01(\v2\x13.cowstore.OwnershipR\townership\x12$\n" +
 	"\x0eis_in_snapshot\x18) \x01(\bR\fisInSnapshot\"b\n" +

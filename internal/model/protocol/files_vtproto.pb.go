@@ -85,6 +85,13 @@ func (m *FileInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.EditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EditCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x98
+	}
 	if m.StartRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartRevision))
 		i--
@@ -1005,6 +1012,9 @@ func (m *FileInfo) SizeVT() (n int) {
 	if m.StartRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StartRevision))
 	}
+	if m.EditCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EditCount))
+	}
 	if m.OmitsExtendedAttributes {
 		n += 3
 	}
@@ -1746,6 +1756,25 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EditCount", wireType)
+			}
+			m.EditCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EditCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

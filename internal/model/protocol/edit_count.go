@@ -1,0 +1,4 @@
+package protocol
+
+// MaxEditCount bounds FileInfo.EditCount.
+const MaxEditCount = 18
