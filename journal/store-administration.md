@@ -26,8 +26,8 @@ the witness record is copied before its directory is dropped.
 
 ## Limits
 
-- Whether a *failed* store has a last copy is unknown, because it has left the map. `store remove` therefore needs `--force` while any
-  partition of the cluster has no complete running copy.
+- A *failed* store has left the map, so at first `store remove` needed `--force` while any partition of the cluster had no complete running copy. One lost block would have taught
+  the operator to force every removal. It now checks only the [partitions in the store's record](bugs/bug-recorded-23-loss-reads-as-outage.md), if those are known.
 - A disk that hangs keeps its files open until its operations return.
 - The memory limit and the bound on queued puts follow the number of stores at the start.
 

@@ -2,6 +2,7 @@
 # Measures an idle cluster on this machine: the CPU time of its nodes, and the requests that each kind of node serves.
 # Usage: measure_idle.sh COWSTORE SERVER_COUNT CLIENT_COUNT [FLAG of `dev up`]...
 # It needs curl and jq, and about 20 MiB of memory for each block server. AFTERWARDS is a command to run on the cluster.
+# With 1,200 servers on many cores, set GOMAXPROCS=2 unless kernel.pid_max permits 40,000 threads.
 set -euo pipefail
 cowstore=$1 server_count=$2 client_count=$3
 shift 3

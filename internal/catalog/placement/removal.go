@@ -100,7 +100,8 @@ func (s *Service) checkDeparture(ctx context.Context, request departure) (isStop
 			if isStopped {
 				risk = s.assessStoppedStores(stores, startTime)
 			}
-			if risk.partitionCount == 0 && isRemoval && s.includesFailedStore(request, server) {
+			if risk.partitionCount == 0 && isRemoval && s.includesFailedStore(request, server) &&
+				!s.isFailedStoreRedundant(findStoreRecord(server.row, request.store), startTime) {
 				risk = s.assessFailedStore(startTime)
 			}
 			switch isDone = risk.partitionCount == 0; {
@@ -132,6 +133,15 @@ func (s *Service) assessStoppedStores(stores []*storeEntry, since time.Duration)
 		risk.timeoutCount = pingTimeoutCount
 	}
 	return risk
+}
+
+// isFailedStoreRedundant reports whether the partitions of a failed store are known, and each has a complete copy on a
+// server that has answered a ping sent at or after since. record may be nil.
+func (s *Service) isFailedStoreRedundant(record *placementpb.StoreRecord, since time.Duration) bool {
+	isIntact := s.matchIntactReplica(matchRunningSince(since))
+	return record.GetListedBootId() != 0 && !slices.ContainsFunc(record.LostPartitions, func(id uint32) bool {
+		return !s.clusterMap.getPartition(id).hasCompleteCopy(isIntact)
+	})
 }
 
 // assessFailedStore checks every partition, because those of a failed store are not always known.

@@ -115,3 +115,27 @@ func (s heartbeatingScheduler) Wait(_ context.Context, _ <-chan struct{}, timeou
 	s.sendHeartbeats()
 	return false
 }
+
+func TestFailedStoreIsRemovedBesideLostBlocksOfOtherPartitionsOnly(t *testing.T) {
+	for _, isOwnPartition := range []bool{false, true} {
+		h := newRecordingHarness(t)
+		failed := h.requests[0].Usage[1]
+		all, others := h.listPartitionsWithout(failed)
+		index := slices.IndexFunc(all, func(id uint32) bool { return slices.Contains(others, id) != isOwnPartition })
+		failSecondStore(h.requests[0])
+		h.runFor(10*time.Second, h.requests)
+		for _, member := range h.clusterMap.partitions[index].members {
+			report := proto.CloneOf(member.report)
+			report.BlockCount, report.MissingCount, report.UnavailableCount = 1, 1, 1
+			h.clusterMap.setReport(member.store, all[index], report)
+		}
+		h.options.Scheduler = heartbeatingScheduler{h}
+		h.summary = nil
+		_, err := h.checkDeparture(t.Context(), departure{server: "server-0", store: failed.Store, state: removedState})
+		if isOwnPartition {
+			require.ErrorIs(t, err, errcode.Conflict)
+		} else {
+			require.NoError(t, err)
+		}
+	}
+}
