@@ -116,3 +116,18 @@ func TestCatalogOutageOfADayRaisesAnAlertAndEndsTheDeferrals(t *testing.T) {
 		require.Empty(t, cluster.ListAlerts())
 	})
 }
+
+// The cycles begin at twice their interval, so the third is as late as the sixth should be.
+func TestLateCyclesShortenTheDeferral(t *testing.T) {
+	runLargeFamily(t, func(t *testing.T, cluster *gctest.Cluster, original, patched gctest.File) {
+		cluster.PurgeFiles(patched)
+		for cycleCount := range uint64(3) {
+			cluster.RequireBlocks(original, patched)
+			gctest.CallCatalog(cluster, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(true)})
+			time.Sleep(2 * time.Minute)
+			gctest.CallCatalog(cluster, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(false)})
+			cluster.WaitForSweep(2 + cycleCount)
+		}
+		cluster.RequireBlocks(original)
+	})
+}

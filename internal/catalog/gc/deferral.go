@@ -17,7 +17,7 @@ import (
 const (
 	// maxSmallFamilyVersions bounds the versions from before S that a purge makes the next cycle mark.
 	maxSmallFamilyVersions = 1000
-	// maxDeferringCycles cycles lie between two complete ones.
+	// At most maxDeferringCycles cycles lie between two complete ones.
 	maxDeferringCycles = 5
 	// maxDeferredFamilies bounds the rows that one BeginCycle or PlanCycle writes.
 	maxDeferredFamilies = 20_000
@@ -56,9 +56,13 @@ func (g *spaceGrowth) isSpaceLow(space Space, completeCycle uint64) bool {
 
 // mayDeferMarks is false for a cycle that was requested, and if a later cycle would free the space too late.
 func mayDeferMarks(reader state.Reader, control *gcpb.Control, cycle *gcpb.Cycle) bool {
-	spareCount := min(namespace.GetSettings(reader).CountSpareCycles(), maxDeferringCycles)
-	return control.Request == nil && cycle.SinceCycle != 0 && cycle.Id.Number <= control.CompleteCycle+spareCount &&
-		measureCompleteAge(control, cycle.BeginTime) < maxCompleteAge
+	current, complete := namespace.GetSettings(reader), getCycle(reader, control.CompleteCycle)
+	// If slow marks delay the cycles, fewer of them defer.
+	spareCount := min(current.CountSpareCycles(), maxDeferringCycles)
+	epochCount := (spareCount + 1) * current.CountEpochs(current.GetCycleSpacing())
+	return control.Request == nil && cycle.SinceCycle != 0 && complete != nil &&
+		cycle.Id.Number <= control.CompleteCycle+spareCount &&
+		cycle.Epoch < complete.Epoch+epochCount && measureCompleteAge(control, cycle.BeginTime) < maxCompleteAge
 }
 
 // measureCompleteAge returns the calendar time from control.CompleteTime to now, or 0. Unlike an age in epochs, it

@@ -14,12 +14,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const (
-	// maxListedItems bounds the failures and the skipped families in a status, which must fit on one screen.
-	maxListedItems = 10
-	// minStallAge keeps a cluster with very short cycles from alerting on a brief delay.
-	minStallAge = time.Minute
-)
+// maxListedItems bounds the failures and the skipped families in a status, which must fit on one screen.
+const maxListedItems = 10
 
 // GetStatus describes the collector. The swept cycle, the failures and the dry run are known to the leader only.
 func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
@@ -112,7 +108,7 @@ func ListAdminAlerts(reader state.Reader) []*protocol.Alert {
 // ReportStatus appends an alert if garbage is past its deadline. It is critical unless the collector is paused.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
 	status, settings := s.GetStatus(reader), namespace.GetSettings(reader)
-	maxAge := max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge)
+	maxAge := settings.GetStallAge()
 	alert := &protocol.Alert{Name: "gc_stalled", Remedy: "cowstore gc status", Critical: !status.Paused}
 	skipEpochCount := s.registry.Load().countSkipEpochs(namespace.GetEpoch(reader), status.SkippedFamilyCount > 0)
 	if age := time.Duration(status.LastCycleAge); age > maxAge {

@@ -114,7 +114,7 @@ func countRows[Row any](f *fixture, table state.Table[Row]) int {
 func (f *fixture) advanceEpochs(epochCount int, renewingClients ...*client) {
 	for range epochCount {
 		require.NoError(f.t, f.advanceEpoch(f.t.Context(), query(f, GetEpoch)))
-		require.NoError(f.t, f.runDueTasks(f.t.Context(), func(uint64) {}))
+		require.NoError(f.t, f.runDueTasks(f.t.Context(), func(uint64) int { return 1 }))
 		for _, renewing := range renewingClients {
 			renewing.renewLease(&protocol.RenewLeaseRequest{})
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -73,6 +74,8 @@ type Service struct {
 	removalClock  removalClock
 	epochTimer    epochTimer
 	scheduleAdded sched.Signal
+	// backlogEpoch is the epoch since which this leader has had due tasks, or 0.
+	backlogEpoch atomic.Uint64
 }
 
 // NewService returns the service of one catalog replica.

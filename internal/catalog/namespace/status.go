@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -58,10 +59,13 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 	if !ok {
 		return
 	}
-	backlog := time.Duration(limit-oldestEpoch) * GetSettings(reader).EpochInterval
-	if backlog > purgeBacklogAlertThreshold {
+	current, epoch := GetSettings(reader), GetEpoch(reader)
+	backlog := time.Duration(limit-oldestEpoch) * current.EpochInterval
+	// A shorter retention makes a large backlog at once, which is overdue only once it has lasted.
+	duration := time.Duration(epoch-min(cmp.Or(s.backlogEpoch.Load(), epoch), epoch)) * current.EpochInterval
+	if isOverdue := min(backlog, duration) > current.GetStallAge(); isOverdue || backlog > purgeBacklogAlertThreshold {
 		status.Alerts = append(status.Alerts, &protocol.Alert{
-			Name:    "purge_backlog",
+			Name: "purge_backlog", Critical: isOverdue,
 			Message: fmt.Sprintf("the catalog is %s behind in purging deleted versions, so their space returns late", backlog),
 			Remedy:  "none after a large delete or a shorter retention; otherwise check the catalog leader's disk and CPU",
 		})
