@@ -17,6 +17,8 @@ Two earlier runs of the old build had 441 and 591 entries, and 0.74 and 0.92 cor
 | A fixed rate of entries | A program that clones from a snapshot sends its pins with one renewal after the other, and would get that rate on any cluster |
 | A pause that grows with the last batch | Sixteen such programs would drive it to its limit |
 
-**The cost:** from 5,000 leases on, a renewal that follows another within 25 ms waits for the rest of that time.
+There is no pause while other entries are logged: it would save no round, and the commits that share a packet with a renewal would wait for it.
+
+**The cost:** from 5,000 leases on, a renewal on an idle log that follows another within 25 ms waits for the rest of that time.
 
 **What stands in the way:** about half of the remaining time is one packet in and one out for each renewal. A proxy has 16 a second, so only a wait of over 100 ms would join them, and it cannot tell a routine renewal from one that a program waits for.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -18,6 +19,8 @@ const (
 	batchCommandID = 230
 	// A batch of maxBatchSize bytes is proposed at once. It applies in about a millisecond.
 	maxBatchSize = 16 << 10
+	// If two batches are over maxIdleDistance entries apart, the log has rounds anyway, and a pause would save none.
+	maxIdleDistance = 2
 )
 
 // commandBatcher collects commands while an earlier batch is in the log, and for a pause after it.
@@ -28,6 +31,14 @@ type commandBatcher struct {
 	proposedCount int
 	// pause is that of the latest command.
 	pause time.Duration
+	// lastRevision is that of the latest batch that has been applied.
+	lastRevision atomic.Uint64
+}
+
+// batchResult is the response of a batch's entry.
+type batchResult struct {
+	revision uint64
+	results  []result
 }
 
 type commandBatch struct {
@@ -40,7 +51,7 @@ type commandBatch struct {
 }
 
 // ProposeBatched is Propose for a command that may share its log entry, and so its revision, with concurrent ones.
-// Each of them succeeds or fails by itself. The next batch waits for pause after this one, unless it is full.
+// Each of them succeeds or fails by itself. On an otherwise idle log, the next batch that is not full waits for pause.
 func (c Command[Request, Response]) ProposeBatched(
 	ctx context.Context, scheduler sched.Scheduler, database *Database, request *Request, pause time.Duration,
 ) (*Response, error) {
@@ -88,7 +99,10 @@ func (d *Database) proposeOpenBatch(scheduler sched.Scheduler) {
 		// The batch outlives any one of its requests. The log answers it at the latest when the term ends.
 		applied, err := d.log.Propose(context.Background(), batch.entry)
 		if batch.err = err; err == nil {
-			batch.results = applied.(result).response.([]result)
+			response := applied.(result).response.(batchResult)
+			if batch.results = response.results; response.revision-b.lastRevision.Swap(response.revision) > maxIdleDistance {
+				pause = 0
+			}
 		}
 		if close(batch.done); pause > 0 {
 			scheduler.Wait(context.Background(), nil, pause)
@@ -107,7 +121,7 @@ func (m *Machine) registerBatchCommand() {
 		for command := range SplitBatch(encoded) {
 			results = append(results, m.executeCommand(tx.revision, command))
 		}
-		return result{response: results}
+		return result{response: batchResult{tx.revision, results}}
 	}
 	m.prefetcher.handlers[batchCommandID] = func(encoded []byte) {
 		for command := range SplitBatch(encoded) {

@@ -84,24 +84,26 @@ func TestCancelledCommandOfABatchHasAnUnknownOutcome(t *testing.T) {
 	})
 }
 
-func TestPauseBoundsTheRateOfBatches(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const pause = 24 * time.Millisecond
-		machine := openMachine(t, vfs.NewMem())
-		log := &delayedLog{Log: NewLocalLog(machine)}
-		database := NewDatabase(machine, log)
-		require.NoError(t, database.RaiseLevel(t.Context(), feature.Level3))
-		log.entryCount.Store(0)
-		var proposers sync.WaitGroup
-		for range 1000 {
-			proposers.Go(func() {
+func TestPauseBoundsTheRateOfBatchesOnlyOnAnIdleLog(t *testing.T) {
+	const pause = 24 * time.Millisecond
+	for _, isIdle := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			machine := openMachine(t, vfs.NewMem())
+			log := &delayedLog{Log: NewLocalLog(machine)}
+			database := NewDatabase(machine, log)
+			require.NoError(t, database.RaiseLevel(t.Context(), feature.Level3))
+			start := time.Now()
+			for range 100 {
 				_, err := mutateCommand.ProposeBatched(t.Context(), sched.System, database, &number{Value: 1}, pause)
-				assert.NoError(t, err)
-			})
-			time.Sleep(time.Millisecond)
-		}
-		proposers.Wait()
-		require.EqualValues(t, 1+time.Second/(pause+time.Millisecond), log.entryCount.Load())
-		time.Sleep(pause)
-	})
+				require.NoError(t, err)
+				for count := 0; !isIdle && count < maxIdleDistance; count++ {
+					_, err = mutateCommand.Propose(t.Context(), database, &number{Value: 1})
+					require.NoError(t, err)
+				}
+			}
+			pauseCount := float64(time.Since(start)-time.Duration(log.entryCount.Load())*time.Millisecond) / float64(pause)
+			require.InDelta(t, map[bool]int{true: 99, false: 0}[isIdle], pauseCount, 1.5)
+			time.Sleep(pause)
+		})
+	}
 }
