@@ -35,12 +35,12 @@ func (h *openHandler) confirmPermissions(
 	header *fuse.InHeader, checkedInfo cowstore.FileInfo, handle *fileHandle,
 ) error {
 	current := h.inodes.getInode(header.NodeId).getInfo()
-	if current.Mode == checkedInfo.Mode && h.hasSamePermissions(checkedInfo, current) ||
-		!handle.isReopened.Load() && !(handle.IsWriter() && h.isReopen(header)) {
-		return nil
+	hasChanged := current.Mode != checkedInfo.Mode || !h.hasSamePermissions(checkedInfo, current)
+	if hasChanged && (handle.isReopened.Load() || handle.IsWriter() && h.isReopen(header)) {
+		h.server.InodeNotify(header.NodeId, -1, 0)
+		return syscall.ESTALE
 	}
-	h.server.InodeNotify(header.NodeId, -1, 0)
-	return syscall.ESTALE
+	return nil
 }
 
 // reopenInode serves an open that reaches a superseded inode without a lookup, through /proc/self/fd/N or a bind mount.
