@@ -210,3 +210,7 @@ Block servers with `GOMAXPROCS=1` used 0.44 cores a host instead of 0.51, for 4%
 its 227 s while `status` was healthy. The verification on the block servers had checked the indexes of 1.37 million versions, without damage, when its 60 s ended.
 
 **Space.** The stores held 346 GB at the start, 575 GB at second 220 and 793 GB before the power loss. Most cycles swept 250 MB/s against 1,200 written, and from the overload on a cycle took 60 to 80 s and freed about 20 GB.
+
+**The fifth question,** written before run 5: the garbage was a backlog of purges, whose rate the Raft round trip had bounded. With that fixed, do the limits hold for ten minutes with bounded space, and through the whole schedule?
+What do 10,000 followers cost, what does an idle leader use, is every version intact after the power loss, and where do direct transfers settle? Run 4 omitted these, and the rack cut. All load hosts have 4 cores, and
+every second one runs its processes with `GOMAXPROCS=1`. Replacing the starved load hosts beforehand was rejected: the worst one of run 4 was not among the six worst of its first 25 s.

@@ -125,6 +125,8 @@ remove_restart_markers() {
 start_nodes() {
   local index node
   mkdir -p "$data_directory"
+  # Servers that share few cores use 14% less CPU time with one thread each (journal/full-size-with-proxies.md).
+  ((server_count < 2 * $(nproc))) || local -x GOMAXPROCS=1
   for index in "${node_indexes[@]}"; do
     node=$data_directory/$host-$index
     [[ -e $node ]] || { cp -a "$fleet/nodes/$host-$index" "$node" && sync -f "$node"; }

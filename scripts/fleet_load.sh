@@ -63,7 +63,7 @@ record_check() {
 start_benchmarks() {
   local index
   for index in $(seq "$process_count"); do
-    GOMAXPROCS=2 start_process "$1-$index" exec cowstore bench --json --seed "$SRANDOM" \
+    GOMAXPROCS=$threads_per_process start_process "$1-$index" exec cowstore bench --json --seed "$SRANDOM" \
       --latency-log "$1-$index.csv" --clients "$clients_per_process" "$@"
   done
 }

@@ -17,6 +17,7 @@ user_count=2
 # The stores have room for three processes' files and their garbage.
 process_count=3
 clients_per_process=53
+threads_per_process=2
 publish_rate=94
 max_rate_percent=400
 studio_file_size=256MiB
@@ -27,10 +28,10 @@ schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-pa
   "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100" "followers 30 100"
   "ramp-150 20 150" "ramp-200 20 200" "idle 130 0" "warm-up 10 100"
   "overload 60 400" "after-overload 30 100" "power-loss 80 100"
-  "direct-start 20 100" "direct 60 100")
+  "direct-start 70 100" "direct 40 100")
 # This direct_transfer_size holds from the phase direct-start on, so that all file data bypasses the proxies.
 small_direct_transfer_size=8KiB
-verification_timeout_s=120
+verification_timeout_s=180
 # These five are totals of all hosts.
 merged_rate=3000
 strict_writer_count=3000
