@@ -89,7 +89,8 @@ func startCatalog(b *testing.B, replicaCount int) *generatedCatalog {
 // waitForBackup schedules backups to the empty directory, and waits for the first one.
 func (c *generatedCatalog) waitForBackup(directory string) {
 	c.MustRun(c.b, "catalog", "backup-schedule", "--directory", directory, "--interval", "24h")
-	waitUntil(c.b, func() bool { return strings.Contains(c.MustRun(c.b, "catalog", "backup-schedule"), directory+"/") })
+	prefix := filepath.Clean(directory) + "/"
+	waitUntil(c.b, func() bool { return strings.Contains(c.MustRun(c.b, "catalog", "backup-schedule"), prefix) })
 }
 
 func (c *generatedCatalog) getConfigPath(name string) string {
