@@ -122,6 +122,8 @@ func (c *generatedCatalog) measureCost(name string, workload load.Workload) {
 			"client-cpu": cputime.Read().Seconds(),
 		}
 	}
+	countPurges := func() float64 { return readCounter(c.b, leader, "cowstore_catalog_task_rows_total") }
+	startPurgeCount := countPurges()
 	stopProfiles := startProfiles(c.b, leader, name)
 	startSeconds := readSeconds()
 	report := load.Run(c.b.Context(), workload,
@@ -131,6 +133,7 @@ func (c *generatedCatalog) measureCost(name string, workload load.Workload) {
 	require.Empty(c.b, report.ErrorSamples)
 	rate := report.PublishesPerSecond + report.ReadsPerSecond
 	reportMetric(c.b, rate, name+"/s")
+	reportMetric(c.b, (countPurges()-startPurgeCount)/loadDuration.Seconds(), name+"-purges/s")
 	for _, part := range slices.Sorted(maps.Keys(endSeconds)) {
 		reportMetric(c.b, 1e6*(endSeconds[part]-startSeconds[part])/rate/loadDuration.Seconds(), name+"-"+part+"-µs")
 	}

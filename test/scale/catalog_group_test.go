@@ -25,7 +25,8 @@ var (
 	commitRate = flag.Float64("commit-rate", 6000, "commits per second that are offered while their latency is measured")
 	stepNames  = flag.String("steps", "warm-up,control,largest,backup,join,state-check,purge",
 		"what BenchmarkCatalogGroup runs beside the commits, in order")
-	remoteDirectory = flag.String("remote-directory", "",
+	maxPurgeDuration = flag.Duration("max-purge-duration", stepTimeout, "ends the purge step before the purge has ended")
+	remoteDirectory  = flag.String("remote-directory", "",
 		"a directory on another disk than that of the replicas, for the backup and the joining replica")
 )
 
@@ -88,12 +89,15 @@ func (c *generatedCatalog) purgeDirectories() {
 	for index := range uint64(purgedDirectoryCount) {
 		c.MustRun(c.b, "rm", "-r", "/"+formatDirectoryName(directoryCount-1-index))
 	}
+	var fileCount float64
 	waitUntil(c.b, func() bool {
 		// Each commit of the load causes the purge of one row, up to maxLag later.
 		const maxLag = 3 * time.Second
-		loadRowCount := *commitRate * (time.Since(startTime) - maxLag).Seconds()
-		return countRows()-startRowCount-loadRowCount >= float64(purgedDirectoryCount*c.files.filesPerDirectory)
+		elapsed := time.Since(startTime)
+		fileCount = countRows() - startRowCount - *commitRate*(elapsed-maxLag).Seconds()
+		return fileCount >= float64(purgedDirectoryCount*c.files.filesPerDirectory) || elapsed >= *maxPurgeDuration
 	})
+	reportMetric(c.b, fileCount, "purge-files")
 }
 
 // commitMostOperations clones as many files as one commit allows to new names.

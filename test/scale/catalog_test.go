@@ -30,7 +30,7 @@ const (
 
 var (
 	loadDuration = flag.Duration("load-duration", 5*time.Second, "duration of each measurement of the commit rate")
-	workerCount  = flag.Int("workers", 1024, "operations in flight while a rate is measured")
+	workerCount  = flag.Int("workers", 2048, "operations in flight while a rate is measured")
 )
 
 // generatedCatalog is a cluster whose catalog has generated files. One more replica is stopped, and can join.

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -16,15 +17,23 @@ type environment struct {
 	// executeInput receives task completions and calls of reportUnreachable.
 	executeInput      func(func())
 	reportUnreachable func(address string)
-	startTime         time.Time
+	// queueInput is executeInput in another goroutine. It keeps the order of its inputs.
+	queueInput func(func()) bool
+	startTime  time.Time
 
 	// ctx ends the RPCs when the replica stops.
 	ctx     context.Context
 	cancel  context.CancelFunc
 	workers sync.WaitGroup
-	tasks   [core.QueueCount]*queue[core.Task]
+	tasks   [core.QueueCount]*taskQueue
 	// senders is used only by the goroutine that runs the core.
 	senders map[string]*sender
+}
+
+type taskQueue struct {
+	*queue[core.Task]
+	// waitingCount counts the tasks that have not started, and queuedCount the completions that wait in queueInput.
+	waitingCount, queuedCount atomic.Int64
 }
 
 func newEnvironment(options Options, executeInput func(func()), reportUnreachable func(string)) *environment {
@@ -39,14 +48,14 @@ func newEnvironment(options Options, executeInput func(func()), reportUnreachabl
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	for index := range e.tasks {
-		e.tasks[index] = newQueue[core.Task]()
+		e.tasks[index] = &taskQueue{queue: newQueue[core.Task]()}
 	}
 	return e
 }
 
 func (e *environment) start() {
 	for _, tasks := range e.tasks {
-		e.workers.Go(func() { tasks.consume(e.runTask) })
+		e.workers.Go(func() { tasks.consume(func(task core.Task) { e.runTask(tasks, task) }) })
 	}
 }
 
@@ -63,11 +72,25 @@ func (e *environment) stop() {
 func (e *environment) Now() time.Duration { return time.Since(e.startTime) }
 
 // Submit implements core.Environment.
-func (e *environment) Submit(queue core.Queue, task core.Task) { e.tasks[queue].push(task) }
+func (e *environment) Submit(queue core.Queue, task core.Task) {
+	e.tasks[queue].waitingCount.Add(1)
+	e.tasks[queue].push(task)
+}
 
-func (e *environment) runTask(task core.Task) {
+// runTask completes task in the calling goroutine, which saves a wake-up, unless the next one is waiting. Answering the
+// proposals of a batch takes a fifth as long as applying them (journal/applier-cost.md).
+func (e *environment) runTask(tasks *taskQueue, task core.Task) {
+	tasks.waitingCount.Add(-1)
 	startTime := e.Now()
 	err := task.Run()
 	elapsed := e.Now() - startTime
-	e.executeInput(func() { task.Complete(err, elapsed) })
+	if tasks.waitingCount.Load() == 0 && tasks.queuedCount.Load() == 0 {
+		e.executeInput(func() { task.Complete(err, elapsed) })
+		return
+	}
+	tasks.queuedCount.Add(1)
+	e.queueInput(func() {
+		task.Complete(err, elapsed)
+		tasks.queuedCount.Add(-1)
+	})
 }

@@ -66,6 +66,7 @@ func Open(options Options) (*Replica, error) {
 	r.environment = newEnvironment(options, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
 	})
+	r.environment.queueInput = r.inputs.push
 	r.node, err = core.NewEngine(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine, Cluster: options.Cluster,
