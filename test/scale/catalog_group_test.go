@@ -3,15 +3,18 @@ package scale_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
@@ -23,7 +26,7 @@ const purgedDirectoryCount = 3
 
 var (
 	commitRate = flag.Float64("commit-rate", 6000, "commits per second that are offered while their latency is measured")
-	stepNames  = flag.String("steps", "warm-up,control,largest,backup,join,state-check,purge",
+	stepNames  = flag.String("steps", "warm-up,control,largest,backup,join,state-check,purge,cold-cache",
 		"what BenchmarkCatalogGroup runs beside the commits, in order")
 	maxPurgeDuration = flag.Duration("max-purge-duration", stepTimeout, "ends the purge step before the purge has ended")
 	remoteDirectory  = flag.String("remote-directory", "",
@@ -40,6 +43,10 @@ func BenchmarkCatalogGroup(b *testing.B) {
 		"backup": func() { c.waitForBackup(c.makeRemoteDirectory()) }, "purge": c.purgeDirectories,
 		// After a join, the replicas compare their states at 12 times the usual rate.
 		"state-check": wait,
+		"cold-cache": func() {
+			c.dropPageCache()
+			wait()
+		},
 	}
 	for name := range strings.SplitSeq(*stepNames, ",") {
 		require.Contains(b, steps, name)
@@ -75,6 +82,20 @@ func (c *generatedCatalog) makeRemoteDirectory() string {
 	require.NoError(c.b, err)
 	c.b.Cleanup(func() { require.NoError(c.b, os.RemoveAll(directory)) })
 	return directory
+}
+
+// dropPageCache evicts the replicas' tables from the kernel's cache.
+func (c *generatedCatalog) dropPageCache() {
+	for index := range c.replicaCount {
+		paths, err := filepath.Glob(filepath.Join(c.getNode(formatReplicaName(index)).DataDirectory, "state", "*.sst"))
+		require.NoError(c.b, err)
+		for _, path := range paths {
+			// A compaction may have deleted the file.
+			if file, err := os.Open(path); err == nil {
+				require.NoError(c.b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+			}
+		}
+	}
 }
 
 // purgeDirectories deletes the directories without load, and waits until they are purged.

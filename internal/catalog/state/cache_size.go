@@ -9,7 +9,7 @@ const (
 	baseMemoryBudget = 2 << 30
 	// maxBufferSize holds about as many writes as the log between two checkpoints causes.
 	maxBufferSize = 128 << 20
-	// The cache is on Go's heap, where it takes twice its size, and the kernel caches the compressed files.
+	// The caches are on Go's heap, where they take twice their size, and the kernel caches the compressed files.
 	memoryPerCacheByte = 16
 )
 
@@ -23,6 +23,6 @@ func ComputeCacheSize() int64 {
 	return int64(min(max(memorySize/memoryPerCacheByte, baseCacheSize), maxCacheSize))
 }
 
-// ComputeMemoryBudget returns the heap within which a replica should stay. Full caches take over half of it, and by
-// default Go would let garbage double them.
+// ComputeMemoryBudget returns the heap within which a replica should stay. By default, Go would let garbage double
+// the caches.
 func ComputeMemoryBudget() int64 { return 3*ComputeCacheSize() + baseMemoryBudget }

@@ -135,6 +135,10 @@ func (r *sstableReader) loadMetadata() (err error) {
 	if err != nil {
 		return err
 	}
+	// The filter and the index are at the file's end. From a cold disk, their blocks would be read one at a time.
+	const bytesPerMetadataByte = 32
+	metadataSize := readable.Size() / bytesPerMetadataByte
+	_ = r.file.Prefetch(readable.Size()-metadataSize, metadataSize) // It is only advice.
 	// The table has no other resource than r.file.
 	table, err := sstable.NewReader(context.Background(), readable, r.options.MakeReaderOptions())
 	if err != nil {
