@@ -27,6 +27,9 @@ leader takes another 1.7 to drain.
 A follower now needs only 140 ms of silence once a send to the leader has failed. A majority must still agree in the pre-vote, so one follower's firewall causes no election. In the simulation with blocks at a twentieth of the size, the reads' p99
 in the second of the kill is 240 ms. At full size without blocks it had been 630 ms. A paused leader accepts connections, and gains nothing.
 
+**That first broke another rule.** A successor ignores its own delays for 5 s if its predecessor had been silent for 230 ms, which was now never reached. The tests passed, because their simulated hosts rarely refused a connection.
+Giving up on a leader now starts those 5 s. The fourth full-size run had the defect, and no transfer.
+
 The cause of the second term is unknown: the logs do not record campaigns.
 
 ## The client that stayed stuck

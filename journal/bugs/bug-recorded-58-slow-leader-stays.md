@@ -7,5 +7,5 @@ Recorded in the project's journal. Not attempted. Those measurements look like l
 ([slow-leader.md](../slow-leader.md)), so acting on them would break O4. A leader that is too slow to commit now raises
 `commits_stalled`.
 
-`test/bugs/testdata/remaining/recorded-58_slow_successor_stays.sh` shows a tolerated delay: for 5 s after a leader has failed, its successor ignores
-its own disk. Its control delays the disk after that time.
+**Partly fixed.** For 5 s after a leader had failed, its successor ignored its own disk. It now adds 100 ms to the margin instead. The script, which delayed each sync by 150 ms, passed 3 of 3 runs, and
+`TestSuccessorOfAFailedLeaderTransfersOnlyForAVerySlowDisk` replaces it. The other cases have no script.

@@ -83,6 +83,7 @@ func (e *election) tickElection() {
 	}
 	if e.silentTicks >= leaderTimeoutTicks && e.leaderID != raft.None {
 		assertNoError(n.raft.ForgetLeader())
+		n.monitor.reconnectionEnd = n.env.Now() + reconnectionTime
 		n.eraCheck.pollWitnesses()
 	}
 	if n.eraCheck.isPending() || n.eraCheck.lacksWitnessedEntry(n.storage.getEnd()) {

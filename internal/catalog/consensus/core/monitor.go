@@ -35,6 +35,8 @@ type monitor struct {
 	schedulingDelay                  time.Duration
 	saturationEnd, linkSaturationEnd time.Duration
 	degradations                     degradationTracker
+	// reconnectionEnd is reconnectionTime after this replica last gave up on a silent leader.
+	reconnectionEnd time.Duration
 	// largeAppendIndex is the end of the latest message of largeAppendSize.
 	largeAppendIndex uint64
 	// isDiskFull is the result of the last probe.

@@ -148,11 +148,15 @@ func (t *leaderTransfer) hasSlowDiskOrCPU(periods []periodReports) bool {
 	m := &t.engine.monitor
 	ownLatency, otherLatency := findExtremes(periods, (*consensuspb.Health).GetWriteLatency)
 	ownStallTime, otherStallTime := findExtremes(periods, (*consensuspb.Health).GetStallTime)
-	return m.hasWritten && !m.isSaturated() && ownLatency > otherLatency*3/2+m.computeMargin() ||
+	margin := m.computeMargin()
+	if m.periodStart < m.reconnectionEnd {
+		margin += int64(reconnectionMargin)
+	}
+	return m.hasWritten && m.periodStart >= m.saturationEnd && ownLatency > otherLatency*3/2+margin ||
 		ownStallTime > otherStallTime*3+int64(stallMargin)
 }
 
-func (m *monitor) isSaturated() bool { return m.periodStart < m.saturationEnd }
+func (m *monitor) isSaturated() bool { return m.periodStart < max(m.saturationEnd, m.reconnectionEnd) }
 
 // computeMargin allows for the time in a busy process's run queue, which says nothing about its disk or link.
 func (m *monitor) computeMargin() int64 { return int64(latencyMargin + 2*m.schedulingDelay) }

@@ -7,7 +7,8 @@ const (
 	predecessorRecoveryTimeout = 3 * time.Second
 	roundTripBackoffDuration   = 2 * time.Minute
 	// reconnectionTime is how long the clients of a failed leader may flood its successor with handshakes and retries.
-	reconnectionTime = 5 * time.Second
+	// Its write latency then needs reconnectionMargin more to count as slow.
+	reconnectionTime, reconnectionMargin = 5 * time.Second, 100 * time.Millisecond
 	// loadVariationFactor exceeds the ratio between the round-trip times of successive saturated leaders.
 	loadVariationFactor = 4
 )
@@ -18,7 +19,6 @@ type roundTripBackoff struct {
 	predecessor          *peer
 	predecessorRoundTrip int64
 	lastFollowTime       time.Duration
-	hasPredecessorFailed bool
 	// toleratedRoundTrip is the round-trip time up to which this replica does not count as slow. It is 0 after endTime.
 	toleratedRoundTrip int64
 	endTime            time.Duration
@@ -39,9 +39,6 @@ func (t *leaderTransfer) updateRoundTripBackoff(now time.Duration) {
 		b.toleratedRoundTrip = 0
 	}
 	if n.election.isLeader() {
-		if b.hasPredecessorFailed {
-			n.monitor.saturationEnd = max(n.monitor.saturationEnd, b.lastFollowTime+reconnectionTime)
-		}
 		if b.hasPredecessorRecovered(now) {
 			b.tolerateRoundTrip(b.predecessorRoundTrip, now)
 		} else if now-b.lastFollowTime < transferInterval {
@@ -54,7 +51,6 @@ func (t *leaderTransfer) updateRoundTripBackoff(now time.Duration) {
 		if losesPackets(b.predecessor.health.report) {
 			b.predecessorRoundTrip = 0 // Loss raised it, not load.
 		}
-		b.hasPredecessorFailed = n.election.silentTicks > leaderTimeoutTicks/2
 	}
 }
 

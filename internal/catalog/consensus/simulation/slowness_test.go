@@ -233,13 +233,31 @@ func TestLeaderThatMeasuresItsOwnQueueingNeverTransfers(t *testing.T) {
 }
 
 func TestSuccessorOfAFailedLeaderStaysWhileClientsReconnect(t *testing.T) {
+	for _, reportsRefusals := range []bool{false, true} {
+		w := replaceKilledLeader(t, reportsRefusals)
+		w.findLeader().queueDelay = 80 * time.Millisecond
+		w.runFor(4 * time.Second)
+		require.EqualValues(t, 2, w.counts["election"], "reportsRefusals=%t", reportsRefusals)
+	}
+}
+
+func replaceKilledLeader(t *testing.T, reportsRefusals bool) *world {
 	w := startWorld(t, 5)
+	w.network.reportsRefusals = reportsRefusals
 	w.runFor(time.Second)
 	w.findLeader().kill()
 	w.commitWithin(time.Second)
-	w.findLeader().queueDelay = 80 * time.Millisecond
-	w.runFor(4 * time.Second)
-	require.EqualValues(t, 2, w.counts["election"])
+	return w
+}
+
+func TestSuccessorOfAFailedLeaderTransfersOnlyForAVerySlowDisk(t *testing.T) {
+	for syncDelay, expectedCount := range map[time.Duration]int{50 * time.Millisecond: 2, 150 * time.Millisecond: 3} {
+		w := replaceKilledLeader(t, true)
+		w.startLoad()
+		w.findLeader().syncDelay = syncDelay
+		w.runFor(2500 * time.Millisecond)
+		require.EqualValues(t, expectedCount, w.counts["election"], "syncDelay=%s", syncDelay)
+	}
 }
 
 func TestNewLeaderStaysWhileItsPredecessorDrainsItsLoad(t *testing.T) {
