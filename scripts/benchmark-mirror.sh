@@ -147,6 +147,6 @@ if [[ $workload == studio ]]; then
   measure_studio "$@"
 else
   head --bytes "$2M" /dev/urandom >content
-  for ((file_index = 0; file_index < $1; file_index++)); do run_at_source put content "/show/$file_index" >/dev/null; done
+  seq "$1" | "${at_source[@]}" xargs --max-procs 4 -I{} cowstore --config source/admin.toml put content /show/{} >/dev/null
   measure_first_copy
 fi

@@ -21,8 +21,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomFaultsLeaveARevisionOfTheSource")
-	seedCount = flag.Uint64("seed-count", 8, "number of its seeds")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the randomized tests")
+	seedCount = flag.Uint64("seed-count", 8, "number of their seeds")
 )
 
 // outsidePath is a directory of the source for which the mirror has no grant.
@@ -292,5 +292,25 @@ func restartSite(s *site, downtime time.Duration) {
 	s.StartLeader()
 	for _, server := range s.Servers {
 		server.Start()
+	}
+}
+
+// TestEachRunMatchesModel compares everything after each run, before a later step can repair a mistake.
+func TestEachRunMatchesModel(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runWithSites(t, func(_ *testing.T, f *fixture) {
+				writer := &randomWriter{site: f.source, random: rand.New(rand.NewPCG(seed, 1))}
+				f.operationLimit, f.partSize = [...]int{0, 24}[seed%2], leafSize
+				for range 15 {
+					for range 25 {
+						writer.commitChange()
+						writer.recordState()
+					}
+					f.runMirror()
+				}
+			})
+		})
 	}
 }

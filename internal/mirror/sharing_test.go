@@ -200,3 +200,36 @@ func TestLargeFileIsDividedAndResumed(t *testing.T) {
 		f.requireEqualSites()
 	})
 }
+
+func TestPatchedCloneIsComparedOnlyWithItsBase(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		const cloneCount = 20
+		f.putScene()
+		for index := range int64(cloneCount) {
+			f.source.copyFile(scenePath, fmt.Sprint(scenePath, index))
+			f.source.patchFile(fmt.Sprint(scenePath, index), index*blockSize, []byte("patch"))
+		}
+		f.runMirror()
+		f.source.copyFile(scenePath+"7", showPath+"/clone")
+		f.source.patchFile(showPath+"/clone", 0, []byte("clone"))
+		w := f.startWorker(Options{})
+		require.NoError(t, <-w.done)
+		require.EqualValues(t, 2, w.destination.blocks.Statistics().GetCount, "expected the base's root and one leaf")
+		f.requireEqualSites()
+	})
+}
+
+func TestBlockThatTheDestinationHasInPiecesIsSentAgain(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		// The files are equal, but only the destination's has slices.
+		content := clienttest.GenerateBlocks(1, 2)
+		f.source.client.PutFile(scenePath, content)
+		f.destination.client.PutFile(scenePath, slices.Concat(content[:100], make([]byte, 9), content[109:]))
+		f.destination.patchFile(scenePath, 100, content[100:109])
+		statistics, err := f.tryMirror(Options{Overwrites: true})
+		require.NoError(t, err)
+		require.Zero(t, statistics.SentBytes)
+		f.source.patchFile(scenePath, 2000, []byte("patch"))
+		f.runMirror()
+	})
+}

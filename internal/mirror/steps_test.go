@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,6 +12,8 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -147,5 +150,89 @@ func TestStatusReportsTheOldestMissingChange(t *testing.T) {
 		require.Nil(t, status.PendingBytes)
 		require.Positive(t, status.LagSeconds)
 		f.source.StartLeader()
+	})
+}
+
+// TestChangesWithinOneStep has the orders of renames that the operations of one commit must reproduce.
+func TestChangesWithinOneStep(t *testing.T) {
+	const a, b, c, outside = showPath + "/a", showPath + "/b", showPath + "/c", outsidePath
+	renameEach := func(s *site, paths ...string) {
+		for pair := range slices.Chunk(paths, 2) {
+			s.renameEntry(pair[0], pair[1])
+		}
+	}
+	for name, change := range map[string]func(*site){
+		"two directories swap":         func(s *site) { renameEach(s, a, c, b, a, c, b) },
+		"parent and child swap":        func(s *site) { renameEach(s, a+"/sub", c, a, c+"/parent", c, a) },
+		"a name is reused":             func(s *site) { renameEach(s, a, c); s.client.PutFile(a, nil) },
+		"a survivor leaves its parent": func(s *site) { renameEach(s, a+"/sub/file", c); s.removeEntry(a) },
+		"a child replaces the root": func(s *site) {
+			renameEach(s, a, outside)
+			s.removeEntry(showPath)
+			renameEach(s, outside, showPath)
+		},
+		"changed outside, then renamed inside": func(s *site) {
+			renameEach(s, a, outside)
+			s.patchFile(outside+"/sub/file", 0, []byte("outside"))
+			renameEach(s, outside, a, a+"/sub", c)
+		},
+		"changed and renamed outside": func(s *site) {
+			renameEach(s, a, outside, outside+"/sub", outside+"/other")
+			s.patchFile(outside+"/other/file", 0, []byte("outside"))
+			renameEach(s, outside, a)
+		},
+		"moved into a staged directory": func(s *site) {
+			s.update(func(transaction *cowstore.Transaction) (err error) {
+				for index := 0; index < 20 && err == nil; index++ {
+					err = transaction.Mkdir(fmt.Sprint(c, "/", index))
+				}
+				return errors.Join(err, transaction.Rename(b, c+"/0/b"))
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithSites(t, func(t *testing.T, f *fixture) {
+				f.source.client.PutFile(a+"/sub/file", []byte("a"))
+				f.source.client.PutFile(b+"/file", []byte("b"))
+				f.runMirror()
+				change(f.source)
+				time.Sleep(time.Second)
+				f.operationLimit = map[bool]int{true: 16}[name == "moved into a staged directory"]
+				f.runMirror()
+			})
+		})
+	}
+}
+
+func TestPurgedVersionIsNotRead(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		f.source.changeSetting("retention=1h")
+		f.operationLimit = 12
+		f.runMirror()
+		secret := clienttest.GenerateBlocks(9, 3)
+		f.source.client.PutFile(showPath+"/secret", secret)
+		for index := range f.operationLimit {
+			f.source.client.PutFile(fmt.Sprint(showPath, "/", index), nil)
+		}
+		f.source.removeEntry(showPath + "/secret")
+		_, err := catalogclient.Call(t.Context(), f.source.newAdminCatalog(), protocol.Purge,
+			&protocol.PurgeRequest{Path: showPath + "/secret"})
+		require.NoError(t, err)
+		require.Zero(t, f.runMirror())
+	})
+}
+
+func TestSnapshotOfAStagedCopyHoldsItsData(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		// The purge of one staged tree then has its siblings' parent in memory.
+		for index := range 3 {
+			directory := fmt.Sprint(showPath, "/", index)
+			f.source.client.PutFile(directory+"/deep/file", clienttest.GenerateBlocks(byte(index), 2))
+			f.source.createSnapshot(directory, "only")
+			f.source.removeEntry(directory)
+		}
+		f.runMirror()
+		f.collectGarbage()
+		f.requireEqualSites()
 	})
 }
