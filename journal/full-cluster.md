@@ -53,13 +53,21 @@ Batches have 2,048 nodes instead of 512, which took the healthy test from 88 cal
 **The merging in the proxy first made this worse:** 23,558 reservations against 2,790, in one run with larger stores. While its request waited up to 200 ms, a put tried route after route, 42 times in a test.
 It now waits for the answer once a second try has found a full store. No test in virtual time had shown that, because each had only one of the two parts. At this size the old code does not stall.
 
+## The size of a sweep plan
+
+A plan has a frontier of 6 bytes for each lease, and all 1,200 servers ask for it at once. In run 3's samples, 5 s apart, that did not delay the leader: a lookup took 7.1 ms in the quarter of them with the fewest plans, and 7.5 in that with the most.
+Marks did cost, 25% of a get's time and 20% of a put's. So the plans were left alone.
+
+**That was wrong, or too coarse.** In the next run's samples, 2 s apart, a follower's read confirmation took 3.9 ms without plans and 6 to 10 ms with them, in a third of all seconds. A server now gets both frontiers as differences from the
+last one that it has, with a checksum: 10 KB instead of 60 for 10,000 active leases. They are sent at 8 MB/s instead of 16, and should take 1.5 s of a cycle instead of 4.5, with no refusals. Followers could serve the plans, but theirs are the links
+that lookups use.
+
 ## Options that were not built
 
 | option | why not |
 | --- | --- |
 | Sync the spool | 120 shards on 1,200 servers are 7,200 more syncs a second at a cycle of 20 s, beside the puts' 19,400 |
 | Verify the spool at a start, and report the lost shards | A file that was never synced may be absent instead of empty. A restart also breaks the results in flight, so counting restarts is nearly as exact |
-| Send the frontier of a plan as a difference, or from peers | In run 3's steady state, the plans did not delay the leader: its time for a lookup was 7.1 ms in the quarter of the samples with the fewest, and 7.5 with the most. Marks did cost: 25% more time for a get, and 20% for a put |
 | Cache the plan at each server | Its revision must be newer than any that the store has seen, which each heartbeat raises |
 | Cache the answer in the proxy | A put that follows a sweep or a new server could get an older refusal. Merging only unsent requests keeps every answer current |
 | Cancel the call that lost a hedge | Its timeout is how the breaker learns of a silent server before the delivery |

@@ -1,7 +1,6 @@
 package gc
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -65,8 +64,10 @@ func (s *Service) handleGetSweepPlan(
 	ctx context.Context, request *protocol.GetSweepPlanRequest,
 ) (*protocol.SweepPlan, error) {
 	var lastLease block.LeaseID
+	var knownFrontier []byte
 	plan, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.SweepPlan, error) {
 		lastLease = namespace.GetLastLease(reader)
+		knownFrontier = frontierTable.Get(reader, state.NewKey(request.KnownCycle)).GetContent()
 		return buildSweepPlan(reader, request)
 	})
 	if err != nil {
@@ -74,8 +75,8 @@ func (s *Service) handleGetSweepPlan(
 	}
 	workers, content := s.registry.Load(), omitRevision(plan)
 	plan.LastLease = uint64(lastLease)
-	if digest := sha256.Sum256(plan.SinceClosed); bytes.Equal(digest[:], request.KnownFrontierDigest) {
-		plan.SinceClosed, plan.IsSinceClosedKnown = nil, true
+	if err := workers.compressPlan(plan, request, knownFrontier); err != nil {
+		return nil, err
 	}
 	if err := s.planPacer.waitForTurn(ctx, s.options.Scheduler, proto.Size(plan)); err != nil {
 		return nil, err

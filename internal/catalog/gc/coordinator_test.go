@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -242,10 +243,25 @@ func TestSweepPlanOmitsOnlyTheFrontierThatItsCallerHas(t *testing.T) {
 		}
 		for index, known := range plans {
 			digest := sha256.Sum256(known.Closed)
-			plan := gctest.CallCatalog(worker.Cluster, protocol.GetSweepPlan,
-				&protocol.GetSweepPlanRequest{Cycle: plans[2].Cycle.Number, KnownFrontierDigest: digest[:]})
-			require.Equal(t, index == 1, plan.IsSinceClosedKnown)
+			request := &protocol.GetSweepPlanRequest{
+				Cycle: plans[2].Cycle.Number, KnownFrontierDigest: digest[:], KnownCycle: known.Cycle.Number,
+			}
+			plan := gctest.CallCatalog(worker.Cluster, protocol.GetSweepPlan, request)
+			require.True(t, plan.HasDeltas)
 			require.Equal(t, index == 1, len(plan.SinceClosed) == 0)
+			base, err := frontier.Decode(known.Closed)
+			require.NoError(t, err)
+			for _, pair := range [][2][]byte{{plans[2].Closed, plan.Closed}, {plans[2].SinceClosed, plan.SinceClosed}} {
+				decoded, err := frontier.DecodeDelta(pair[1], base)
+				require.NoError(t, err)
+				require.Equal(t, pair[0], decoded.Encode())
+			}
+
+			// A restored catalog may have another frontier under the same number.
+			digest[0]++
+			plan = gctest.CallCatalog(worker.Cluster, protocol.GetSweepPlan, request)
+			require.False(t, plan.HasDeltas)
+			require.Equal(t, plans[2].Closed, plan.Closed)
 		}
 	})
 }

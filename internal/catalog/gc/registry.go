@@ -20,6 +20,7 @@ import (
 type registry struct {
 	// confirmedPlan is the last sweep plan that another replica has confirmed, or nil.
 	confirmedPlan atomic.Pointer[protocol.SweepPlan]
+	lastDelta     atomic.Pointer[planDelta]
 	// confirmationError is the result of the last confirmation of roots or of a sweep plan.
 	confirmationError atomic.Pointer[error]
 	// isComplete is true once the term has lasted warmUpPollCount poll intervals.

@@ -778,8 +778,9 @@ func (x *ScanShardResponse) GetNext() *VersionKey {
 type GetSweepPlanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cycle uint64                 `protobuf:"varint,1,opt,name=cycle,proto3" json:"cycle,omitempty"`
-	// The SHA-256 of an encoded frontier that the caller has. An earlier release ignores it.
+	// The SHA-256 of an encoded frontier that the caller has, and its cycle. An earlier release ignores them.
 	KnownFrontierDigest []byte `protobuf:"bytes,2,opt,name=known_frontier_digest,json=knownFrontierDigest,proto3" json:"known_frontier_digest,omitempty"`
+	KnownCycle          uint64 `protobuf:"varint,3,opt,name=known_cycle,json=knownCycle,proto3" json:"known_cycle,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -828,6 +829,13 @@ func (x *GetSweepPlanRequest) GetKnownFrontierDigest() []byte {
 	return nil
 }
 
+func (x *GetSweepPlanRequest) GetKnownCycle() uint64 {
+	if x != nil {
+		return x.KnownCycle
+	}
+	return 0
+}
+
 // SweepPlan is the catalog's part of the input of R10.
 type SweepPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -845,10 +853,10 @@ type SweepPlan struct {
 	DryRun          bool     `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// The highest lease that was issued at catalog_revision. An earlier release leaves it 0.
 	LastLease uint64 `protobuf:"varint,9,opt,name=last_lease,json=lastLease,proto3" json:"last_lease,omitempty"`
-	// since_closed is omitted, because it has the request's known_frontier_digest.
-	IsSinceClosedKnown bool `protobuf:"varint,10,opt,name=is_since_closed_known,json=isSinceClosedKnown,proto3" json:"is_since_closed_known,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// closed and since_closed are deltas from the frontier of the request's known_cycle.
+	HasDeltas     bool `protobuf:"varint,11,opt,name=has_deltas,json=hasDeltas,proto3" json:"has_deltas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweepPlan) Reset() {
@@ -944,9 +952,9 @@ func (x *SweepPlan) GetLastLease() uint64 {
 	return 0
 }
 
-func (x *SweepPlan) GetIsSinceClosedKnown() bool {
+func (x *SweepPlan) GetHasDeltas() bool {
 	if x != nil {
-		return x.IsSinceClosedKnown
+		return x.HasDeltas
 	}
 	return false
 }
@@ -1480,10 +1488,12 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\x11ScanShardResponse\x12'\n" +
 	"\x0fmarked_families\x18\x01 \x03(\x04R\x0emarkedFamilies\x12+\n" +
 	"\x05roots\x18\x02 \x03(\v2\x15.cowstore.VersionRootR\x05roots\x12(\n" +
-	"\x04next\x18\x03 \x01(\v2\x14.cowstore.VersionKeyR\x04next\"_\n" +
+	"\x04next\x18\x03 \x01(\v2\x14.cowstore.VersionKeyR\x04next\"\x80\x01\n" +
 	"\x13GetSweepPlanRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\x122\n" +
-	"\x15known_frontier_digest\x18\x02 \x01(\fR\x13knownFrontierDigest\"\xf2\x02\n" +
+	"\x15known_frontier_digest\x18\x02 \x01(\fR\x13knownFrontierDigest\x12\x1f\n" +
+	"\vknown_cycle\x18\x03 \x01(\x04R\n" +
+	"knownCycle\"\xe4\x02\n" +
 	"\tSweepPlan\x12'\n" +
 	"\x05cycle\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x05cycle\x12)\n" +
 	"\x10catalog_revision\x18\x02 \x01(\x04R\x0fcatalogRevision\x12\x1f\n" +
@@ -1496,9 +1506,10 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"shardCount\x12\x17\n" +
 	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"last_lease\x18\t \x01(\x04R\tlastLease\x121\n" +
-	"\x15is_since_closed_known\x18\n" +
-	" \x01(\bR\x12isSinceClosedKnown\"C\n" +
+	"last_lease\x18\t \x01(\x04R\tlastLease\x12\x1d\n" +
+	"\n" +
+	"has_deltas\x18\v \x01(\bR\thasDeltasJ\x04\b\n" +
+	"\x10\v\"C\n" +
 	"\x10ReadNodesRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cowstore.GetBlockRequestR\x05nodes\"\xa0\x01\n" +
 	"\x11ReadNodesResponse\x12?\n" +
