@@ -34,6 +34,8 @@ type cluster struct {
 	// serveCommit and serveLookup are set before the first request. They run on a replica that may serve it.
 	serveCommit func(context.Context, *protocol.CommitRequest) (*protocol.CommitResult, error)
 	serveLookup func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error)
+	// serveWritable is like them, and is nil unless a test asks for writable partitions.
+	serveWritable func(context.Context) (*protocol.WritablePartitions, error)
 	// passReadBarrier precedes each read at the replica at address.
 	passReadBarrier func(address string) error
 
@@ -150,6 +152,11 @@ func (c *cluster) startReplica(address string) {
 		_ context.Context, _ *protocol.GetRoutesRequest,
 	) (*protocol.GetRoutesResponse, error) {
 		return nil, c.passReadBarrier(address)
+	})
+	rpc.Handle(&replica.mux, protocol.GetWritablePartitions, func(
+		ctx context.Context, _ *protocol.Empty,
+	) (*protocol.WritablePartitions, error) {
+		return c.serveWritable(ctx)
 	})
 	replica.mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {

@@ -22,14 +22,12 @@ func TestRequestsForWritablePartitionsShareCurrentAnswers(t *testing.T) {
 	const clientCount, requestCount = 100, 10
 	runCluster(t, 1, func(t *testing.T, c *cluster) {
 		var answerCount atomic.Uint32
-		rpc.Handle(&c.nodes[c.leader].mux, protocol.GetWritablePartitions, func(
-			ctx context.Context, _ *protocol.Empty,
-		) (*protocol.WritablePartitions, error) {
+		c.serveWritable = func(ctx context.Context) (*protocol.WritablePartitions, error) {
 			if rpc.GetPeer(ctx).Name == "user-0" {
 				return nil, errcode.PermissionDenied
 			}
 			return &protocol.WritablePartitions{Routes: []*protocol.Route{{Partition: answerCount.Add(1)}}}, nil
-		})
+		}
 		var group sync.WaitGroup
 		for index := range clientCount {
 			client := c.newClient(fmt.Sprint("user-", index))
