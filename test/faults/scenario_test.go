@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -50,10 +51,14 @@ func (s *scenario) waitForOtherLeader(former string) {
 
 // growLog appends about 1 MiB to the Raft log for each of commitCount commits, and keeps the state small.
 func (s *scenario) growLog(commitCount int) {
-	attribute := cowstore.WithExtendedAttribute("user.padding", make([]byte, 32<<10))
+	// Large commits are compressed.
+	random := rand.NewChaCha8([32]byte{})
 	for range commitCount {
 		s.NoError(s.updateFiles(func(transaction *cowstore.Transaction) (err error) {
 			for range 32 {
+				padding := make([]byte, 32<<10)
+				_, _ = random.Read(padding)
+				attribute := cowstore.WithExtendedAttribute("user.padding", padding)
 				err = errors.Join(err, transaction.SetAttributes(getTestPath("initial"), attribute))
 			}
 			return err
@@ -162,11 +167,30 @@ func TestScenario16SlowLeaderIsReplacedAndASlowCatalogServes(t *testing.T) {
 func TestScenario17FollowerThatStopsReadingCatchesUpFromASnapshot(t *testing.T) {
 	runScenario(t, newTestOptions(3), func(s *scenario) {
 		follower := s.listCatalogs()[1]
+		listIndexes := func(metric string) (indexes []float64) {
+			for _, name := range s.ListNames(devcluster.RoleCatalog) {
+				if name != follower {
+					index, err := s.SumMetric(s.ctx, metric, name)
+					s.NoError(err)
+					indexes = append(indexes, index)
+				}
+			}
+			return indexes
+		}
 		s.runDuring(nemesis.NewCondition(inject.Process{SyncDelay: 500 * time.Millisecond}), follower, func() {
 			s.growLog(5)
 		})
-		// This exceeds the 64 MiB of log that the leader keeps, plus what it has in flight.
-		s.runDuring(nemesis.Pause, follower, func() { s.growLog(120) })
+		s.runDuring(nemesis.Pause, follower, func() {
+			// This exceeds what the leader has in flight.
+			s.growLog(20)
+			missedIndex := slices.Max(listIndexes("cowstore_raft_commit_index"))
+			// The replicas keep 64 MiB of log, but truncate it only after a sync of their state, which may be slow.
+			s.growLog(100)
+			for commitCount := 0; slices.Min(listIndexes("cowstore_raft_first_index")) <= missedIndex; commitCount += 10 {
+				s.Less(commitCount, 600, "the log still has index=%v", missedIndex)
+				s.growLog(10)
+			}
+		})
 		s.NoError(s.WaitUntilHealthy(s.ctx))
 		snapshotCount, err := s.SumMetric(s.ctx, "cowstore_raft_snapshots_total", follower)
 		s.NoError(err)

@@ -45,6 +45,8 @@ func NewCatalogSource(replica *consensus.Replica, server *catalogserver.Server) 
 func addConsensus(scrape Scrape, raft consensus.Statistics) {
 	addFlag(scrape, "raft_leader", "Whether the replica leads.", raft.IsLeader)
 	addFlag(scrape, "raft_recovering", "Whether the replica is verifying its disk.", raft.IsRecovering)
+	addGauge(scrape, "raft_first_index", "Lowest log index from which a follower can catch up without a snapshot.",
+		raft.DurableIndex-raft.LogEntryCount+1)
 	addGauge(scrape, "raft_commit_index", "Highest log index known to be committed.", raft.CommitIndex)
 	addGauge(scrape, "raft_applied_index", "Highest log index applied.", raft.AppliedIndex)
 	addGauge(scrape, "raft_durable_index", "Highest log index on disk.", raft.DurableIndex)
