@@ -77,8 +77,8 @@ It had these changes, 64 load hosts of 5 cores, and phases of 30 to 100 s, so it
 | seconds until publishes were under 500 ms: kill; pause; overload | 8; 5; 17 | 3; 4; 6 |
 
 **The typical lookup did not get faster,** and a commit only by 5 ms, because the leader's round trip was longer. A follower's confirmation took 3.9 ms in the first seconds, and 6 to 10 ms while the leader sent sweep plans; the correlation was 0.7.
-The leader also sent each heartbeat twice for most of the time. One large entry turns on [the second connection](../internal/catalog/consensus/bypass.go) for 2 s, and a busy leader has a heartbeat in each of its 400 rounds a second.
-That took a third of its CPU time for sending. It now duplicates one heartbeat in 40 ms, which has not been measured at full size.
+By its profile, the leader also sent many heartbeats twice. A queue of 256 KiB, whose cause is unknown, turns on [the second connection](../internal/catalog/consensus/bypass.go) for 2 s, and a busy leader has a heartbeat in each of its 400 rounds a second.
+That took a third of its CPU time for sending Raft's messages. It now duplicates one heartbeat in 40 ms, which has not been measured at full size.
 
 The tail was again one load host's. It lost 2 to 3.7 of its 5 cores, and had 0.5 to 0.8 of the 1.0% to 1.3% of reads that took over 100 ms. The median host had 0.02% to 0.1%.
 
