@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -82,9 +83,9 @@ func TestPurgeSpansPagesAndResumesAfterAFailure(t *testing.T) {
 	alice.requireCommit(operations...)
 	alice.createFiles("/d/frames", count)
 	alice.requireCommit(newRemove("/d", true))
-	proposalCount := 0
+	var proposalCount atomic.Int32
 	alice.log.beforePropose = func([]byte) error {
-		if proposalCount++; proposalCount == 2 {
+		if proposalCount.Add(1) == 2 {
 			return errcode.NotLeader
 		}
 		return nil
