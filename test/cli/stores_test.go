@@ -29,9 +29,14 @@ type storeInfo struct {
 
 // startStoreCluster returns a cluster with two stores on each server, and the content of its file /data.
 func startStoreCluster(t *testing.T, serverCount int) (*clustertest.Cluster, []byte) {
+	return startStoreClusterWithCatalogs(t, 1, serverCount)
+}
+
+func startStoreClusterWithCatalogs(t *testing.T, catalogCount, serverCount int) (*clustertest.Cluster, []byte) {
 	t.Parallel()
 	options := clustertest.NewOptions("repair_delay=1h")
-	options.CatalogCount, options.BlockServerCount, options.StoreCount, options.Capacity = 1, serverCount, 2, 256<<20
+	options.CatalogCount, options.BlockServerCount = catalogCount, serverCount
+	options.StoreCount, options.Capacity = 2, 256<<20
 	cluster, content := clustertest.Start(t, options), clustertest.GenerateContent(8<<20)
 	putContent(t, cluster, "/data", content)
 	return cluster, content
@@ -139,15 +144,17 @@ func TestAddedAndRemovedStoresOutlastARestart(t *testing.T) {
 }
 
 func TestStoreIsRemovedWhileItsServerIsDown(t *testing.T) {
-	cluster, content := startStoreCluster(t, 4)
-	stores := listStores(t, cluster, firstServer)
+	cluster, content := startStoreClusterWithCatalogs(t, 3, 4)
+	stores, leader := listStores(t, cluster, firstServer), cluster.WaitUntilHealthy(t).Leader
 	for number := 1; number <= 4; number++ {
 		require.NoError(t, cluster.KillNode(t.Context(), fmt.Sprint("block-server-", number)))
 	}
-	restartNode(t, cluster, "catalog-1")
+	// The next leader has no heartbeat. A catalog that restarts as a whole would wait for its witnesses.
+	require.NoError(t, cluster.KillNode(t.Context(), leader))
 	require.Contains(t, cluster.MustFail(t, exitConflict, "store", "remove", stores[0].ID), "--force")
 	require.Equal(t, stores[0].Directory, listStores(t, cluster, firstServer)[0].Directory)
 
+	require.NoError(t, cluster.StartNode(t.Context(), leader))
 	for number := 2; number <= 4; number++ {
 		require.NoError(t, cluster.StartNode(t.Context(), fmt.Sprint("block-server-", number)))
 	}
