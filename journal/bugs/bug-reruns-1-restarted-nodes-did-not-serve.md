@@ -31,3 +31,5 @@ Starting a node now leaves a symlink for each of its addresses in `/dev/shm/cows
 | Releasing the ports at `dev down` | Tests start the cluster again |
 
 Clusters of different users still protect only their running nodes. The original four failures left no logs, so the port remains a guess for them.
+
+With the fix, the four scripts passed once each, two at a time at load averages of 65 to 95.

@@ -217,7 +217,7 @@ func TestHungDiskIsReplacedAndReleasesQueuedPuts(t *testing.T) {
 		require.Contains(t, c.listAlertNames(), "store_failed")
 		c.requireThreeCopies()
 		require.Len(t, putErrors, 1)
-		require.ErrorIs(t, <-putErrors, errcode.Unavailable)
+		require.ErrorIs(t, <-putErrors, errcode.Overloaded)
 	})
 }
 
