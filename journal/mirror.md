@@ -45,3 +45,44 @@ grant of the mirrored path. Workers commit contents there, so they need no chann
 
 Reading the destination's log before each commit fails once that log has expired, and is not atomic. The applier instead flags the mirror's row when it stores a change below its path.
 A cluster without mirrors reads one counter for each record.
+
+## Workers
+
+Workers could have been numbered (`--worker 2/4`), but then a dead one stalls the mirror. Locks would outlive a killed process by `lease_ttl`. So the destination's leader hands out
+tasks from memory, and correctness never depends on that: every commit is fenced. Any `mirror run` joins, and there is no separate kind of process.
+
+Dividing by family left one 300 GB file to one worker, and a kill repeated all of it. A subtree is a valid root of the same family, so a large file is staged as subtrees of 1 GiB with no new kind of object.
+A large rewrite of a file that the destination already has, and the patches of one family in one step, still go to one worker.
+
+## Where a step's time goes
+
+With 80 ms between the sites, the lag is at most two steps: the one that is running, and the change's own. At 1,000 publishes/s a step sends about 45 MB, which is 0.36 s of the link. The first version, beside the source on a quiet
+32-core VM, took 2.2 to 2.5 s:
+
+| part | round trips, first | now |
+| --- | --- | --- |
+| read the row, list the destination's snapshots, claim the phase, commit the target | 4 | 1 |
+| claim tasks, look up the references | 2 | 1 |
+| the destination's nodes, if they are not cached; narrow capabilities | 0 to 3 | the same |
+| put the data, the leaves, and each higher level (a large put reserves first) | 6 to 8 | 5 to 6 |
+| stage, report, look up again, publish | 4 | 2 |
+
+The rows are counted from the code. Each change was not timed by itself: the shared VM's load of 40 to 100 moved a step by more than any of them. Publishing fell from 284 ms to 100 to 190.
+Beside the destination, the source's requests are the slow ones, and there are fewer: a step took 1.6 to 1.9 s. Overlapping a step's transfer with the previous one's would halve the lag, but a staged file
+would then be a reference before it is published, across generations. That was not built.
+
+## Mistakes
+
+- **Starting tasks before claiming them** saved a round trip, on the belief that the worker which begins a step is the first to claim. With equal latencies another was, and both sent the same part. Only a worker that was alone in the last step does it now.
+- **The holder search skips a directory whose parent has no snapshots below it.** A relocated snapshot breaks that premise, so its data could have been freed. This was found by reading, and a flag in the summary turns the shortcut off. No test fails without the flag.
+- **A snapshot whose directory left the grants during a step** ended the mirror with a refusal, in 2 of 600 seeds.
+- **Without the log, the root always counted as changed,** so a large step replaced the whole directory instead of one shot.
+- **The test under faults was weak.** Of 13 deliberate mistakes, 8 survived its 8 seeds: it ignores directory times until the end, and a later replacement repairs earlier errors. A second test compares everything after each run, and with directed cases 12 of the 13 now fail.
+- **Four workers first reached 2.5 links** with the stores on tmpfs. Touching that memory beforehand was tried in a run that the host disturbed, so the cause is not established.
+
+## Not solved
+
+- A snapshot of a staged copy holds its data outside any quota, because its versions' last path is in the staging directory. The staging directory itself is bounded.
+- Each missing snapshot of a subdirectory is a step of its own, so 280 shots with one schedule delay the mirror by about 35 steps.
+- `purge` at the destination does not reach the deleted staged files, which only an administrator can read, until `retention` ends.
+- A comparison without the position reads the patched blocks that have no digest, over the link, and takes a rename for a new file.

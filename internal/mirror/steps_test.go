@@ -222,14 +222,17 @@ func TestPurgedVersionIsNotRead(t *testing.T) {
 	})
 }
 
-func TestSnapshotOfAStagedCopyHoldsItsData(t *testing.T) {
+func TestRelocatedSnapshotHoldsItsData(t *testing.T) {
 	runWithSites(t, func(t *testing.T, f *fixture) {
-		// The purge of one staged tree then has its siblings' parent in memory.
-		for index := range 3 {
-			directory := fmt.Sprint(showPath, "/", index)
-			f.source.client.PutFile(directory+"/deep/file", clienttest.GenerateBlocks(byte(index), 2))
-			f.source.createSnapshot(directory, "only")
-			f.source.removeEntry(directory)
+		for _, name := range []string{"a", "b", "c"} {
+			f.source.client.PutFile(showPath+"/old/"+name+"/file", []byte(name))
+		}
+		f.source.createSnapshot(showPath+"/old/b", "only")
+		f.runMirror()
+		// The destination never sees the rename: it deletes b in old, and then relocates the snapshot.
+		f.source.renameEntry(showPath+"/old/b", showPath+"/new/b")
+		for _, removed := range []string{"/new", "/old/a", "/old/c"} {
+			f.source.removeEntry(showPath + removed)
 		}
 		f.runMirror()
 		f.collectGarbage()
