@@ -11,6 +11,6 @@ are not in `releaseQueue`: they wait in the change records' tasks and in `purgeQ
 **Fix.** `ListHeldVersions` scans the retired records and walks the retired directories, then the directories whose purge has begun, and then what it scanned before. A version passes through those stages in that
 order, so none is missed between two pages. A scan of all versions is simpler, but would make `verify` of one file read the whole catalog.
 
-**Test.** `TestRetiredVersionsOfASnapshotAreListedInEveryEpoch`, and `TestSnapshotsMatchCopies`, which now requires after each step that the two listings have every version of every snapshot.
+**Test.** `TestPagesListEveryRetiredVersionOfASnapshotInEveryEpoch`, and `TestSnapshotsMatchCopies`, which now requires after each step that the two listings have every version of every snapshot.
 
 **Cost.** While any snapshot exists, `verify` of a path reads the whole cluster's records of up to one `lease_ttl`.

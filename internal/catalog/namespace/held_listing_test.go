@@ -36,7 +36,7 @@ func TestPurgedVersionsOfASnapshotAreListedInEveryEpoch(t *testing.T) {
 }
 
 // The tasks run a few at a time between the pages, so versions move through every stage during a listing.
-func TestRetiredVersionsOfASnapshotAreListedInEveryEpoch(t *testing.T) {
+func TestPagesListEveryRetiredVersionOfASnapshotInEveryEpoch(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	expected := map[uint64]string{}
 	for index := range 2*pageEntryCount + 2 {
