@@ -68,3 +68,5 @@ Beside the main job, all 118 commits succeeded, at 5.4 a second, and no applier 
 
 The three model tests of the namespace, and the fault simulation, stage every third and every fifth commit. `TestPreparationChangesNoState` puts random commands between each preparation and its link, and compares the state with
 that of a replica which never prepares. With every commit staged, all other tests of the package passed too, except three that assume consecutive IDs or revisions.
+
+On real processes with the race detector, the leader was stopped four times in 40 s, beside commits of 2,000 files, 100 strict writers and 20 followers. No operation failed, no race was reported, and each of the 59 directories had all of its files.
