@@ -40,6 +40,33 @@ A threshold of 8 files in level 0, and a buffer of 64 MiB, lowered their share i
 Restarts after the load took from 1 to 20 s. **The earlier guess was wrong:** Pebble's `Open` waits for no compaction. During a slow one the process was computing on about one core, which fits the replay of
 the log since the last flush: only appended entries were prefetched, so the applier read each row itself. A batch of 2,048 commands or more is now prefetched too. That gain was not measured.
 
-## What is left
+## Reading the files directly
 
-The applier's profile is flat, and a third of it is cache misses in hash tables. At 50 to 62 µs it saturates at 16,000 to 20,000 publishes a second. More needs fewer rows or parallel application.
+With 300 million versions, a lookup cost the replica 130 to 290 µs, and a commit 480 to 750. A profile of 60 million versions put one `Get` at 36 µs, of which the system call and the decompression were 7.
+The rest builds an iterator for each level, takes the locks and reference counts of the file cache and the block cache, and allocates each block twice. Without cgo those blocks are on Go's heap, and a cache of 4 GiB
+holds a quarter of the entries, so it mostly cost collections.
+
+| option | verdict |
+| --- | --- |
+| A larger block cache | The entries alone are 15 GB |
+| Pebble's `sstable.Reader` with a buffer pool | It then reads the index blocks again each time, and its cache is internal |
+| `mmap` | A page fault holds one of Go's processors and delays its collector, a disk error is a signal, and the files would count as resident memory |
+| Smaller blocks, or no compression | At most 3 µs, for twice the index or 1.7 times the disk. Not tried |
+| **Each file's index and filter in flat arrays, and one `pread` into a pooled buffer,** decoded by Pebble's public block readers | Kept |
+
+A set of files is right only if Pebble's memtables are empty and no later batch is in it. So a write buffer now stays in memory until its flush has ended, and each flush or compaction publishes a new set, which an iterator pins.
+A randomized test compares it with Pebble's `Get` across range tombstones, snapshots and compactions. The last level lost its filters, and the scores of absent rows were deleted: an absent row now costs what a present one does.
+The block cache serves only scans, and shrank to 256 MiB.
+
+By itself (1157d327 against 7a787fa9), with 300 million versions on a 32-core VM, in three alternating runs of 5 s beside a backup:
+
+| | before | after |
+| --- | --- | --- |
+| the replica's CPU time for a lookup, µs | 292; 193; 130 | 84; 92; 79 |
+| the same for a commit | 748; 602; 482 | 293; 282; 341 |
+| lookups/s from 16 clients | 56,000; 88,000; 119,000 | 137,000; 96,000; 163,000 |
+| commits/s | 12,800; 20,000; 22,800 | 22,200; 24,300; 22,500 |
+| peak GiB | 7.4; 10.0; 9.5 | 3.2; 3.4; 3.7 |
+
+**Wrong guess:** 3 to 5 µs for a row. It is about 10, because on these VMs a `pread` of a cached page takes 4 to 6 µs: nearly every cache line that the kernel touches is a miss.
+A file's first read loads its whole index, after a readahead of the file's end. That readahead was not measured.
