@@ -51,14 +51,18 @@ func (v *view) mergeWrites(storedRows iter.Seq2[[]byte, []byte], lower, upper []
 	}
 }
 
+const maxListedKeyCount = 64
+
 // bufferCursor finds the next key of a scan in a view's write buffers.
 type bufferCursor struct {
 	view         *view
 	lower, upper []byte
-	// firstKeys has each buffer's last result of findFirstKey, when the view's output had newKeyCount keys in the
-	// scanned tables.
-	firstKeys   [][]byte
+	// nextKeys has the rest of each buffer's last result of listFirstKeys, when the view's output had newKeyCount keys
+	// in the scanned tables.
+	nextKeys    [][][]byte
 	newKeyCount int
+	// listCount counts those calls. A scan that continues lists more keys at a time, up to maxListedKeyCount.
+	listCount int
 	// lowest is the last result of findKey, or nil.
 	lowest []byte
 }
@@ -75,14 +79,22 @@ func (c *bufferCursor) findKey() []byte {
 	}
 	lowest, index := c.upper, 0
 	for buffer := range c.view.visitBuffers {
-		if index == len(c.firstKeys) {
-			c.firstKeys = append(c.firstKeys, nil)
+		if index == len(c.nextKeys) {
+			c.nextKeys = append(c.nextKeys, nil)
 		}
-		if index == 0 && hasNewKeys || bytes.Compare(c.firstKeys[index], c.lower) < 0 {
-			c.firstKeys[index] = buffer.findFirstKey(c.lower, c.upper)
+		keys := c.nextKeys[index]
+		for len(keys) > 0 && bytes.Compare(keys[0], c.lower) < 0 {
+			keys = keys[1:]
 		}
-		if bytes.Compare(c.firstKeys[index], lowest) < 0 {
-			lowest = c.firstKeys[index]
+		if index == 0 && hasNewKeys {
+			keys, c.listCount = nil, 0
+		}
+		if len(keys) == 0 {
+			c.listCount++
+			keys = buffer.listFirstKeys(c.lower, c.upper, min(c.listCount, maxListedKeyCount))
+		}
+		if c.nextKeys[index] = keys; bytes.Compare(keys[0], lowest) < 0 {
+			lowest = keys[0]
 		}
 		index++
 	}

@@ -63,7 +63,7 @@ func (b *writeBuffer) takeSnapshot() position {
 	return b.end
 }
 
-// publishKeys shows a table's new keys to findFirstKey. Only the writer calls it.
+// publishKeys shows a table's new keys to listFirstKeys. Only the writer calls it.
 func (b *writeBuffer) publishKeys(prefix byte) {
 	if keys, table := &b.newKeys[prefix], &b.tables[prefix]; len(keys.unpublished) > 0 {
 		table.unsortedMutex.Lock()
@@ -122,18 +122,18 @@ func (b *writeBuffer) findWrite(hash uint64, key []byte, end position) (_ row, i
 	return row{}, false
 }
 
-// findFirstKey returns the lowest key in [lower, upper) that has been published at any time, or else upper. Neither
-// bound is empty.
-func (b *writeBuffer) findFirstKey(lower, upper []byte) []byte {
+// listFirstKeys returns from 1 to maxCount of the lowest keys in [lower, upper) that have been published at any time,
+// or else upper. Neither bound is empty.
+func (b *writeBuffer) listFirstKeys(lower, upper []byte, maxCount int) [][]byte {
 	for prefix := int(lower[0]); bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
-		if key := b.findKeyInTable(&b.tables[prefix], lower, upper); key != nil && bytes.Compare(key, upper) < 0 {
-			return key
+		if keys := b.listKeysInTable(&b.tables[prefix], lower, upper, maxCount); len(keys) > 0 {
+			return keys
 		}
 	}
-	return upper
+	return [][]byte{upper}
 }
 
-func (b *writeBuffer) findKeyInTable(table *tableKeys, lower, upper []byte) (first []byte) {
+func (b *writeBuffer) listKeysInTable(table *tableKeys, lower, upper []byte, maxCount int) (keys [][]byte) {
 	table.sortedMutex.Lock()
 	defer table.sortedMutex.Unlock()
 	table.unsortedMutex.Lock()
@@ -166,10 +166,13 @@ func (b *writeBuffer) findKeyInTable(table *tableKeys, lower, upper []byte) (fir
 		table.postponed = append(table.postponed, address)
 	}
 	table.sorted.Ascend(lower, func(key []byte) bool {
-		first = key
-		return false
+		if bytes.Compare(key, upper) >= 0 {
+			return false
+		}
+		keys = append(slices.Grow(keys, maxCount-len(keys)), key)
+		return len(keys) < maxCount
 	})
-	return first
+	return keys
 }
 
 // finalWrite is the newest write of a key.
