@@ -15,7 +15,7 @@ type holderSearch struct {
 	directories map[uint64]*searchedDirectory
 }
 
-// searchedDirectory has a directory's rows, each of which may be nil.
+// searchedDirectory has a directory's rows, each of which may be nil. snapshots must not be modified.
 type searchedDirectory struct {
 	location  *catalogpb.Location
 	snapshots *catalogpb.SnapshotDirectory
@@ -38,7 +38,7 @@ func (s *holderSearch) loadDirectory(inode uint64) *searchedDirectory {
 		// A directory has no row of snapshotDirectories unless its last parent's counts it.
 		parent := s.directories[directory.location.GetParent()]
 		if parent == nil || parent.snapshots.GetChildCount() > 0 || s.summary.HasRelocatedDirectories {
-			directory.snapshots = snapshotDirectories.Get(s.reader, key)
+			directory.snapshots = sharedSnapshotDirectories.Get(s.reader, key)
 		}
 		s.directories[inode] = directory
 	}

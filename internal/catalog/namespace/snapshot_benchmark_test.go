@@ -43,7 +43,7 @@ func (l *snapshotLoad) addSnapshot() {
 	}
 	l.addCommand(createSnapshotCommand.Encode(
 		&catalogpb.CreateSnapshot{Caller: l.alice.newCaller(l.alice.ctx), Request: request}))
-	l.lastID, l.snapshotCount = l.lastID+1, l.snapshotCount+1
+	l.lastID, l.snapshotCount, l.auditSequence = l.lastID+1, l.snapshotCount+1, l.auditSequence+1
 }
 
 func (l *snapshotLoad) prepareCatalog(b *testing.B) {
@@ -59,6 +59,8 @@ func (l *snapshotLoad) prepareCatalog(b *testing.B) {
 	for range purgeEpochs * *epochPublishCount / publishesPerSnapshot {
 		l.replayRound(b)
 	}
+	// A replica's checkpoints enable the prefetch of a state of this size.
+	require.NoError(b, l.alice.machine.Sync())
 }
 
 func (l *snapshotLoad) replayRound(b *testing.B) {

@@ -18,9 +18,14 @@ func newSnapshotPathKey(parent uint64, name string, directory uint64) state.Key 
 	return binary.BigEndian.AppendUint64(newTrashPrefix(parent, name), directory)
 }
 
+var (
+	sharedSnapshotSummary     = state.SharedRows[catalogpb.SnapshotSummary]{Table: snapshotSummary}
+	sharedSnapshotDirectories = state.SharedRows[catalogpb.SnapshotDirectory]{Table: snapshotDirectories}
+)
+
 // hasSnapshotSince is false if no snapshot can contain a row that has started at revision.
 func (w *entryWriter) hasSnapshotSince(revision uint64) bool {
-	return w.hasSnapshots && snapshotSummary.Get(w.tx, nil).LastRevision >= revision
+	return w.hasSnapshots && sharedSnapshotSummary.Get(w.tx, nil).LastRevision >= revision
 }
 
 // selectSnapshotList returns one of row's lists, which it creates if that is absent.

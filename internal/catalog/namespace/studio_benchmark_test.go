@@ -59,7 +59,7 @@ type studioLog struct {
 	// outputs are the published names, oldest first.
 	files, outputs []*protocol.FileInfo
 	lastID, epoch  uint64
-	operationCount uint64
+	auditSequence  uint64
 	publishCount   int
 	commands       [][]byte
 }
@@ -74,6 +74,7 @@ func newStudioLog(b *testing.B, alice *client) *studioLog {
 		alice.requireCommit(newCreate(formatStudioPath("first", index), 1))
 	}
 	l.lastID, l.epoch = query(alice.fixture, lastID.Get), query(alice.fixture, GetEpoch)
+	l.auditSequence = query(alice.fixture, audit.GetLastSequence)
 	for len(l.files) < studioFileCount {
 		operations := make([]*protocol.Operation, 100)
 		for index := range operations {
@@ -99,7 +100,7 @@ func (l *studioLog) addCommit(sender *client, operations ...*protocol.Operation)
 	l.received[sender] = append(l.received[sender], request.Attempt.Transaction)
 	for _, operation := range operations {
 		l.lastID++
-		l.operationCount++
+		l.auditSequence++
 		files = append(files,
 			&protocol.FileInfo{Path: operation.Path, Version: l.lastID, Root: operation.GetWrite().GetRoot()})
 	}
@@ -149,7 +150,7 @@ func (l *studioLog) generateCommands(publishCount int) (commands [][]byte) {
 			l.addCommand(advanceEpochCommand.Encode(&catalogpb.AdvanceEpoch{FromEpoch: l.epoch, MinimumObservedEpoch: l.epoch}))
 			l.addCommand(endCycleCommand.Encode(&protocol.Empty{}))
 			if l.epoch++; feature.Level(*benchmarkLevel) >= feature.Level3 {
-				l.addCommand(trimAuditCommand.Encode(&protocol.AuditSequenceList{ArchivedEnd: l.operationCount}))
+				l.addCommand(trimAuditCommand.Encode(&protocol.AuditSequenceList{ArchivedEnd: l.auditSequence}))
 			}
 		}
 	}
