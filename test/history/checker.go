@@ -321,13 +321,14 @@ func (c *checker) selectSnapshot(commit *orderedCommit) *inode {
 	}
 	for _, snapshot := range commit.snapshots {
 		score, number := 0, result.Inode
+		paths := map[*inode]string{snapshot: commit.Operations[0].Path}
 		for queue := []*inode{snapshot}; len(queue) > 0; queue = queue[1:] {
 			for _, name := range slices.Sorted(maps.Keys(queue[0].children)) {
 				child := queue[0].children[name]
+				paths[child] = paths[queue[0]] + "/" + name
 				score--
 				for next := number + 1; next < result.Version; next++ {
-					if entry := c.observed[next]; path.Base(entry.Path) == name &&
-						strings.HasPrefix(entry.Path, commit.Operations[0].Path+"/") && (!child.isFile() ||
+					if entry := c.observed[next]; entry.Path == paths[child] && (!child.isFile() ||
 						entry.Size == child.newest.content.size && cmp.Or(child.mode, entry.Mode) == entry.Mode &&
 							c.matchContentReads(next, child.newest.content)) {
 						if number, score = next, score+3; child.isFile() {
