@@ -184,7 +184,7 @@ func (s *statusReporter) reportStatus(status *protocol.ClusterStatus) {
 		addAlert("catalog_not_member",
 			fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
 			"catalog replica %s has found no catalog that lists its address %s", n.config.Name, n.config.Address)
-	} else if n.recovery == nil && n.election.leaderID == raft.None {
+	} else if n.recovery == nil && n.election.leaderID == raft.None && !n.eraCheck.isPending() {
 		obstacle := &consensuspb.Obstacle{Remedy: "start or reconnect a majority of the catalog replicas"}
 		addAlert("catalog_no_leader", formatRemedy(obstacle, n.config.Name, false),
 			"catalog replica %s has no leader", n.config.Name)

@@ -61,6 +61,9 @@ func TestRestartedMajorityOfAnEarlierEraAsksTheWitnessesFirst(t *testing.T) {
 	b.start()
 	w.requireNoService(time.Minute)
 	require.Contains(t, a.requireAlert("catalog_disk_unverified").Message, "without a majority of its witnesses")
+	for _, alert := range a.listAlerts() {
+		require.NotEqual(t, "catalog_no_leader", alert.Name, "its remedy starts replicas, and a majority of them runs")
+	}
 	require.ErrorContains(t, a.trustDisk(false), "cannot choose an unused era")
 	w.requireNoService(10 * time.Second)
 	for _, s := range w.servers {
