@@ -221,7 +221,7 @@ func formatBackupStatus(status *protocol.BackupStatus) [][]string {
 	}
 	if status.Newest != nil {
 		rows = append(rows, []string{"Newest:", status.Newest.Path}, []string{
-			"Age:", units.FormatDuration(time.Duration(status.Age)),
+			"Age:", units.FormatDuration(time.Duration(status.Age).Truncate(time.Second)),
 		})
 	}
 	if missing := status.Newest.GetMissingAuditRanges(); len(missing) > 0 {
