@@ -53,8 +53,11 @@ func (l *snapshotLoad) prepareCatalog(b *testing.B) {
 		l.alice.requireCommit(newMakeDirectory(formatIdleDirectory(index)))
 	}
 	l.studioLog = newStudioLog(b, l.alice)
-	for range benchmarkSnapshotCount {
-		l.addSnapshot()
+	for index := range benchmarkSnapshotCount {
+		// A trim deletes one page of audit rows, and the leader repeats it until none is left.
+		if l.addSnapshot(); index%100 == 0 {
+			l.addCommand(trimAuditCommand.Encode(&protocol.AuditSequenceList{ArchivedEnd: l.auditSequence}))
+		}
 	}
 	for range purgeEpochs * *epochPublishCount / publishesPerSnapshot {
 		l.replayRound(b)
