@@ -76,6 +76,7 @@ would then be a reference before it is published, across generations. That was n
 - **Starting tasks before claiming them** saved a round trip, on the belief that the worker which begins a step is the first to claim. With equal latencies another was, and both sent the same part. Only a worker that was alone in the last step does it now.
 - **The holder search skips a directory whose parent has no snapshots below it.** A relocated snapshot breaks that premise, so its data could have been freed. This was found by reading, and a flag in the summary turns the shortcut off. No test fails without the flag.
 - **A snapshot whose directory left the grants during a step** ended the mirror with a refusal, in 2 of 600 seeds.
+- **Two snapshots of one deleted directory of the destination belonged at different paths,** after a comparison by path, and the mirror moved it back and forth for ever (1 of 300 seeds). It now copies one of them again.
 - **Without the log, the root always counted as changed,** so a large step replaced the whole directory instead of one shot.
 - **The test under faults was weak.** Of 13 deliberate mistakes, 8 survived its 8 seeds: it ignores directory times until the end, and a later replacement repairs earlier errors. A second test compares everything after each run, and with directed cases 12 of the 13 now fail.
 - **Four workers first reached 2.5 links** with the stores on tmpfs. Touching that memory beforehand was tried in a run that the host disturbed, so the cause is not established.

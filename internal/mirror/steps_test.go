@@ -239,3 +239,24 @@ func TestRelocatedSnapshotHoldsItsData(t *testing.T) {
 		f.requireEqualSites()
 	})
 }
+
+func TestSnapshotsOfOneDestinationDirectoryGoToDifferentPaths(t *testing.T) {
+	runWithSites(t, func(t *testing.T, f *fixture) {
+		const shot = showPath + "/shot"
+		f.putScene()
+		f.source.createSnapshot(shot, "first")
+		_, err := f.tryMirror(Options{Hold: epochInterval})
+		require.NoError(t, err)
+		// Without its position, the mirror takes the new directory at that path for the old one.
+		f.source.removeEntry(shot)
+		f.source.client.PutFile(scenePath, nil)
+		f.collectGarbageOfSource()
+		f.runMirror()
+		f.source.changeSetting("retention=1h")
+		f.source.createSnapshot(shot, "second")
+		f.runMirror()
+		f.source.renameEntry(shot, showPath+"/renamed")
+		f.source.removeEntry(showPath + "/renamed")
+		f.runMirror()
+	})
+}

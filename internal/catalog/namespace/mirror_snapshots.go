@@ -3,6 +3,7 @@ package namespace
 import (
 	"cmp"
 	"path"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
@@ -26,11 +27,10 @@ func (e *editor) changeMirroredSnapshots(update *protocol.MirrorUpdate) error {
 		if row == nil {
 			continue
 		}
-		if current, err := resolvePath(e.tx, snapshotPath); err == nil && current.file.GetInode() == row.Directory {
-			// A live directory has its snapshots at its own path, so the mirror copies this one again.
-			removeSnapshot(e.tx, moved.Id)
-		} else {
+		if canRelocate(e.tx, row.Directory, snapshotPath, moved.Path, update.MovedSnapshots) {
 			relocateSnapshotDirectory(e.tx, row.Directory, moved.Path)
+		} else {
+			removeSnapshot(e.tx, moved.Id) // The mirror copies it again.
 		}
 	}
 	for _, created := range update.CreatedSnapshots {
@@ -39,6 +39,23 @@ func (e *editor) changeMirroredSnapshots(update *protocol.MirrorUpdate) error {
 		}
 	}
 	return nil
+}
+
+// canRelocate reports whether directory is deleted, and moves sends each of its named snapshots to newPath. They can be
+// copies from several directories of the source, which had one path at different times.
+func canRelocate(
+	reader state.Reader, directory uint64, oldPath, newPath string, moves []*protocol.MirrorSnapshot,
+) bool {
+	if current, err := resolvePath(reader, oldPath); err == nil && current.file.GetInode() == directory {
+		return false
+	}
+	for _, named := range snapshotNames.ScanPrefix(reader, state.NewKey(directory)) {
+		isItsMove := func(move *protocol.MirrorSnapshot) bool { return move.Id == named.Id && move.Path == newPath }
+		if !slices.ContainsFunc(moves, isItsMove) {
+			return false
+		}
+	}
+	return true
 }
 
 // findMirroredSnapshot returns nil unless id is a named snapshot at or below root that a mirror has created.
