@@ -35,13 +35,41 @@ A third of the time is cache misses in hash tables, 12% allocation, 13% decoding
 
 Three stalls were removed by reading the code, and not measured: the applier cleared each new buffer's table and chunks itself, and it and every lookup waited while the row cache grew its table.
 
+## With 300 million versions
+
+A forced clone of one random file over another reads 3 rows that no cache has, and writes 11. Its purge reads one and writes 5. On a 32-core VM the applier took 35 to 38 µs for both, and was the limit once
+[point reads](catalog-point-reads.md#reading-the-files-directly) were cheap. **Roofline:** those 20 rows are about 2 KB to encode, checksum and copy, and about 25 dependent cache misses of 130 ns: 6 µs, or 160,000 commits/s.
+
+| change | gain by itself | how it is known |
+| --- | --- | --- |
+| The commands of a round prefetch their purges in parallel. One did, and the others skipped theirs | 8% of the applier was reading the disk for purges | profile before; no such reads in the top of the one after |
+| Counters in an array; requests decoded by the prefetch; keys published once a batch; a lease's closed set decoded once | 4 to 15% together | `BenchmarkCommit` and `BenchmarkStudioLog`, running at the same moment at a load average of 90. Not measured apart |
+| A batch's proposals are answered on another goroutine if the next batch waits | about a fifth of that goroutine's time | profile before. It was not timed alone |
+| Huge pages for the whole heap, by advising one large object at the start and freeing it | 3 to 6% of a lookup's CPU time; nothing visible for commits | see below |
+| A long scan lists 64 keys of a write buffer at a time | at most 3% | profile before. It was not timed alone |
+
+**Huge pages were no regression.** The same binary (22685e15) alternated with and without them (`PR_SET_THP_DISABLE`) on a quiet host. Without, a lookup took 81, 79 and 80 µs, and the applier 41, 33 and 32.
+With them, 75, 75 and 73, and 28, 30 and 31. The earlier fall from 16,173 to 10,330 commits/s followed the time that the VM waited for its host: the unchanged code made 22,800 on a quieter one.
+
+Against v0.3.0, alternating on a 32-core VM that ran nothing else (a868b156):
+
+| the applier's µs | v0.3.0 | now | ratio of the medians; 1.10 is allowed |
+| --- | --- | --- | --- |
+| `BenchmarkStudioLog` | 31.3; 37.4; 34.0 | 35.2; 43.4; 37.7 | **1.11** |
+| `BenchmarkCommit/batch=64` with its purge, which has no prefetch | 14.9; 16.5; 12.9 | 17.5; 20.2; 16.3 | **1.18** |
+
+**Wrong guess:** that the second row's changes would close this gap. On the loaded machine they gave 0.90 and 1.04 to 1.14, and as before a loaded machine is kinder. Level 3 has also gained other work for each commit since.
+A patch writes and deletes a past entry and a change record, which are a tenth by themselves.
+
 ## What stands in the way
 
-At 40 to 55 µs, the applier saturates at 18,000 to 25,000 publishes a second on these cores, and at half of that on a VM that loses cores.
+The profile is flat: 26% resolving paths, of which half is cache misses; 16% allocation; 11% writing rows; 10% encoding; 5% checksums; 10 to 30% purges. 60,000 commits/s need 16 µs.
 
-- **Parallel execution** would validate each command's reads and copy its writes on the applier. Those are the cache misses, and every commit conflicts on the ID counter and the root's usage. By the profile it gains 40% at most. Not built.
+- **Executing commits in parallel** was not built. A row holds its commit's IDs, so a worker would have to predict the counter, and one refusal would void all later predictions. The applier would still validate 6 rows,
+  copy 11, and run the lease, the change record and the purges: about 60% of today's time. That is 50,000 a second, at more CPU time in total.
+- **Handing decoded rows to the applier** would replace its misses in the row cache by misses in another core's cache. By the profile it gains 8%.
+- **Fewer rows** are the remaining lever: a superseded version's row is rewritten although the past entry has the same fields, and a root is stored twice. Either changes every reader of history, snapshots and GC.
 - **Reads that skip the applier** unless a pending commit names their file would not move the p99: with Zipf popularity, a third of the reads conflict with 100 pending commits, by arithmetic.
-- **Handing the prefetcher's decoded command to the applier** would save at most 5%.
 - **While a cycle marks,** a purge reads and rewrites the version's root and queues its deletion, which makes 10,000 task rows a second of 6,000 publishes. One task for each batch would save about a tenth of a purge.
 - `BeginCycle` reads 10,000 leases in about 36 ms.
 - Purges lag their commits by the retention, so a replica works on for that long after the load ends: 1.5 to 2.4 cores in the following 25 s, with the other services.
