@@ -36,6 +36,10 @@ in the row cache. The second step's three changes were not measured apart; the f
 an estimated tenth of the publishes also write about six rows that hold them. A cache of directories that outlasts a batch would remove the first part, but every rename and its rollback would have to invalidate it.
 These are shares of the applier, which is a part of a commit's cost; the commit rate of a cluster was not measured. Without snapshots, a command reads one absent row, and a version has 4 to 8 more bytes.
 
+**A later run showed 1.17 for both loads, and that was the benchmark's fault.** Each snapshot has an audit row, and one trim deletes one page of them. The leader repeats its trims, and the benchmark made one in each epoch.
+So its archive never caught up, and every purged change record became an audit row. A profile by load found it, after a first guess (the prefetch was off) had changed nothing. The benchmark now trims as the leader does, and prefetches.
+The directories' lists of snapshots now stay decoded, which by the profile gains under 1%.
+
 ## What a snapshot is charged
 
 | measure | fails for |
