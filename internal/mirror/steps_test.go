@@ -244,8 +244,10 @@ func TestSnapshotsOfOneDestinationDirectoryGoToDifferentPaths(t *testing.T) {
 	runWithSites(t, func(t *testing.T, f *fixture) {
 		const shot = showPath + "/shot"
 		f.putScene()
-		f.source.createSnapshot(shot, "first")
 		_, err := f.tryMirror(Options{Hold: epochInterval})
+		require.NoError(t, err)
+		f.source.createSnapshot(shot, "first")
+		_, err = f.tryMirror(Options{Hold: epochInterval})
 		require.NoError(t, err)
 		// Without its position, the mirror takes the new directory at that path for the old one.
 		f.source.removeEntry(shot)
