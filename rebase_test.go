@@ -21,6 +21,17 @@ import (
 // rebaseInTurn makes the client rebase an edit itself, because the combiner sets no attribute.
 var rebaseInTurn = cowstore.WithMode(0o644)
 
+// rebaseModes has the options of an edit that the combiner may rebase, and of one that its client must.
+var rebaseModes = map[string][]cowstore.OperationOption{
+	"combiner": {cowstore.Rebase()}, "client": {cowstore.Rebase(), rebaseInTurn},
+}
+
+func runRebaseModes(t *testing.T, test func(*testing.T, []cowstore.OperationOption)) {
+	for name, options := range rebaseModes {
+		t.Run(name, func(t *testing.T) { test(t, options) })
+	}
+}
+
 func delayUploads(client *clienttest.Client, delay time.Duration) {
 	client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
 		response, err := deliver()
@@ -29,10 +40,22 @@ func delayUploads(client *clienttest.Client, delay time.Duration) {
 	})
 }
 
+// requireCommitBesideWriters runs commitBesideWriters for each pair of rebaseModes.
+func requireCommitBesideWriters(
+	t *testing.T, fileCount int, uploadDelay time.Duration, getPath func(cowstore.FileInfo) string,
+) {
+	runRebaseModes(t, func(t *testing.T, options []cowstore.OperationOption) {
+		runRebaseModes(t, func(t *testing.T, otherOptions []cowstore.OperationOption) {
+			require.NoError(t, commitBesideWriters(t, fileCount, uploadDelay, getPath, options, otherOptions))
+		})
+	})
+}
+
 // commitBesideWriters edits fileCount files in one transaction, whose uploads take uploadDelay. Meanwhile another
 // client commits to each file every 200 ms, by the path that getPath returns.
 func commitBesideWriters(
 	t *testing.T, fileCount int, uploadDelay time.Duration, getPath func(cowstore.FileInfo) string,
+	options, otherOptions []cowstore.OperationOption,
 ) (err error) {
 	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
 		ctx, cancel := context.WithTimeout(t.Context(), 8*uploadDelay)
@@ -40,12 +63,12 @@ func commitBesideWriters(
 		transaction, other := client.MustBegin(), cluster.Dial(t)
 		for index := range fileCount {
 			info := client.PutFile(fmt.Sprint("/layer", index), original)
-			file, err := transaction.Edit(t.Context(), info.Path, cowstore.Rebase(), rebaseInTurn)
+			file, err := transaction.Edit(t.Context(), info.Path, options...)
 			require.NoError(t, err)
 			require.NoError(t, getError(file.Write(patchA)))
 			writers.Go(func() {
 				for seed := byte(0); ctx.Err() == nil; seed++ {
-					other.CommitEdit(getPath(info), 1, clienttest.GenerateBlocks(seed, 1), cowstore.Rebase())
+					other.CommitEdit(getPath(info), 1, clienttest.GenerateBlocks(seed, 1), otherOptions...)
 					time.Sleep(200 * time.Millisecond)
 				}
 			})
@@ -62,17 +85,17 @@ func commitBesideWriters(
 func getAbsolutePath(info cowstore.FileInfo) string { return info.Path }
 
 func TestRebaseOfSeveralFilesDoesNotStarve(t *testing.T) {
-	require.NoError(t, commitBesideWriters(t, 3, time.Second, getAbsolutePath))
+	requireCommitBesideWriters(t, 3, time.Second, getAbsolutePath)
 }
 
 func TestRebaseLongerThanTheTurnTimeoutDoesNotStarve(t *testing.T) {
-	require.NoError(t, commitBesideWriters(t, 1, 3*time.Second, getAbsolutePath))
+	requireCommitBesideWriters(t, 1, 3*time.Second, getAbsolutePath)
 }
 
 func TestWriterOfAnInodePathWaitsForItsTurn(t *testing.T) {
-	require.NoError(t, commitBesideWriters(t, 1, time.Second, func(info cowstore.FileInfo) string {
+	requireCommitBesideWriters(t, 1, time.Second, func(info cowstore.FileInfo) string {
 		return cowstore.JoinInodePath(info.Inode, "")
-	}))
+	})
 }
 
 func TestRebaseBesideAnotherOperationDoesNotStarve(t *testing.T) {
@@ -115,6 +138,10 @@ func TestRebaseBesideAnotherOperationDoesNotStarve(t *testing.T) {
 }
 
 func TestRebaseLongerThanTheLongestTurnDoesNotStarve(t *testing.T) {
+	runRebaseModes(t, commitLongRebase)
+}
+
+func commitLongRebase(t *testing.T, otherOptions []cowstore.OperationOption) {
 	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
 		const leafCount, leafSize = 1000, tree.MaxFanout * blockSize
 		other := cluster.Dial(t)
@@ -130,7 +157,7 @@ func TestRebaseLongerThanTheLongestTurnDoesNotStarve(t *testing.T) {
 		writer.Go(func() {
 			for seed := byte(0); ctx.Err() == nil; seed++ {
 				lastPatch = clienttest.GenerateBlocks(seed, 1)
-				other.CommitEdit("/a", 1, lastPatch, cowstore.Rebase())
+				other.CommitEdit("/a", 1, lastPatch, otherOptions...)
 				time.Sleep(time.Second)
 			}
 		})
@@ -202,6 +229,10 @@ func TestTurnsAfterTheFirstReadNoTreeNode(t *testing.T) {
 }
 
 func TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient(t *testing.T) {
+	runRebaseModes(t, readBesideWaitingWriters)
+}
+
+func readBesideWaitingWriters(t *testing.T, options []cowstore.OperationOption) {
 	const writerCount = 24
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		client.PutFile("/hot", clienttest.GenerateBlocks(0, writerCount))
@@ -211,7 +242,7 @@ func TestWritersThatWaitForTurnsDelayNoOtherOperationOfTheirClient(t *testing.T)
 		for index := range writerCount {
 			writers.Go(func() {
 				for seed := range byte(4) {
-					client.CommitEdit("/hot", index, clienttest.GenerateBlocks(1+seed, 1), cowstore.Rebase(), rebaseInTurn)
+					client.CommitEdit("/hot", index, clienttest.GenerateBlocks(1+seed, 1), options...)
 				}
 			})
 		}

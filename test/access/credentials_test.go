@@ -16,6 +16,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
@@ -93,19 +94,21 @@ func TestNodesPresentRenewedCertificatesAndLogNoSecret(t *testing.T) {
 		logs += string(log)
 	}
 	for _, path := range configPaths {
-		requireSecretsAreProtected(t, path, logs)
+		requireSecretsAreProtected(t, path, "key", logs)
 	}
+	authorityPath := filepath.Join(filepath.Dir(cluster.AdminConfigPath()), provision.AuthorityFileName)
+	requireSecretsAreProtected(t, authorityPath, "ca_key", logs)
 }
 
-func requireSecretsAreProtected(t *testing.T, configPath, logs string) {
+func requireSecretsAreProtected(t *testing.T, configPath, requiredKey, logs string) {
 	info, err := os.Stat(configPath)
 	require.NoError(t, err)
 	require.EqualValues(t, 0o600, info.Mode(), configPath)
 	var document map[string]any
 	_, err = toml.DecodeFile(configPath, &document)
 	require.NoError(t, err)
-	require.Contains(t, document, "key")
-	for _, key := range []string{"key", "issuer_key", "backup_key", "token_key"} {
+	require.Contains(t, document, requiredKey)
+	for _, key := range []string{"key", "ca_key", "issuer_key", "backup_key", "token_key"} {
 		secret, _ := document[key].(string)
 		for line := range strings.Lines(secret) {
 			require.NotContains(t, logs, strings.TrimSpace(line))

@@ -211,7 +211,10 @@ func TestHungDiskIsReplacedAndReleasesQueuedPuts(t *testing.T) {
 			}(s.Store)
 			synctest.Wait()
 		}
-		time.Sleep(time.Minute)
+		time.Sleep(time.Second)
+		synctest.Wait()
+		require.Len(t, putErrors, 1, "the queued put is refused after a second")
+		time.Sleep(time.Minute - time.Second)
 		require.NoError(t, s.Store.Err(), "a stall of one minute is tolerated")
 		time.Sleep(time.Minute + 2*quiescenceDelay)
 		require.Contains(t, c.listAlertNames(), "store_failed")
