@@ -43,12 +43,37 @@ The control is itself disturbed, so the last three rows show no more than that t
 
 Go let garbage double the caches, which take up to 6 GiB. The heap now has a soft limit of 14 GiB on such a machine. Its effect was not measured.
 
+## After the direct reads of Pebble's files
+
+[Point reads](catalog-point-reads.md#reading-the-files-directly) and [the applier](applier-cost.md#with-300-million-versions) have each change. The generated rows now have checksums and level 3's fields, 36 GB in all,
+and a tenth are in one family. **They still flatter the replica:** the old versions have no past entries or change records, and with `retention=0` a purge finds its version in a cache. The page cache is warm.
+
+```sh
+go test ./test/scale -run '^$' -bench UniformCatalogLoad -benchtime 1x -timeout 0 -scale 10 -versions-per-file 3 -cache-directory DIRECTORY
+```
+
+One replica and its load shared a 32-core VM that ran nothing else. Forwarded lookups are sent as 8 proxies would send them, but without the proxies' own work.
+
+| three runs | goal | 22685e15, 1,024 in flight, 5 s |
+| --- | --- | --- |
+| commits/s, in two consecutive periods | 25,000 | 25,000, 32,300; 33,300, 24,800; 31,400, 26,000 |
+| forwarded lookups/s | 300,000 | 250,000; 252,000; 258,000 |
+| lookups/s from 16 clients of the library | | 159,000; 159,000; 164,000 |
+| µs of CPU time for a lookup, replica and load: forwarded; direct | | 46 and 34; 75 and 74 |
+| peak GiB; restart, s | 16; 10 | 2.9; 2.1 |
+
+## Scanning a snapshot in parallel
+
+One iterator of Pebble was the limit of a join, and half of a backup's time. Now a quarter of the cores, at most 6, each encode the range of one file, and the stream has the same bytes as before.
+With 3 million versions and 3,000 commits/s on a loaded machine, in one run each, a join fell from 11.7 to 6.3 s, and a backup from 24 to 14 s. Increments still use one iterator.
+
 ## What stands in the way
 
 | aim | obstacle |
 | --- | --- |
-| 300,000 lookups/s | That needs under 100 µs each on 32 cores. These runs were not profiled |
-| 60,000 commits/s, and 25,000 with purges | [The applier](applier-cost.md) takes 40 to 55 µs for a publish with its renewals and purges |
-| A replica that joins at the peak | A snapshot is one stream of 0.34 to 0.51 µs a row (`BenchmarkSnapshot`), so 1.1 billion rows take 6 to 10 minutes. The leader keeps 3 GiB of log meanwhile, twice as much as before, which is about 20 minutes. Parallel ranges would shorten it |
+| 1,000,000 lookups/s | That is 32 µs for both ends on 32 cores, and a forwarded one takes 80. Of the replica's 46, the row takes 11, the rest of the lookup 10, and the request's own path 25: a goroutine, eight wrappers, five locks and its allocations. One request for many lookups would leave about 22 |
+| 60,000 commits/s | [The applier](applier-cost.md#what-stands-in-the-way) takes 28 to 31 µs. With its client, a commit also takes 400 µs of CPU time, which allows 80,000 |
+| 4 times etcd | [CPU time and rounds](clone-against-etcd.md) |
+| A replica that joins at the peak | The leader keeps 3 GiB of log meanwhile, which is about 20 minutes |
 | An hourly backup | An increment [reads the whole state and its chain](paced-background-work.md#incremental-backups), and pauses for half of the time: by extrapolation 25 to 40 minutes of a follower's core |
 | A full pass over a billion references | Not run |
