@@ -43,5 +43,5 @@ file's row. The last row needs 37 edits to reach its headroom, for 2% less. Real
 
 **What remains** is the steady state of a file that is patched in place again and again, and of a chain of clones. With 5% of slack, the block that is cheapest to drop is at most a third dead, so each hidden byte costs at least two copied ones.
 
-**On hard disks,** `studio --aged` with 24 workers made 7.9, 8.4 and 7.0 publishes a second, against 6.4, 6.5 and 5.5 in v0.3.0 beside it: **1.26 times,** where 1.4 is
+**On hard disks,** [now about 1.4 times](request-cost.md#results). Before the growing headroom, `studio --aged` with 24 workers made 7.9, 8.4 and 7.0 publishes a second, against 6.4, 6.5 and 5.5 in v0.3.0 beside it: **1.26 times,** where 1.4 is
 required. These are runs of 30 s on `dev up --hard-disks`, with files of 256 MiB whose nodes were cached. The 6.7 reads of a publish take most of the disks' time, and cost what they did.

@@ -70,6 +70,8 @@ Rejected by reasoning: adding the data too, which is in the leaf's partition onl
 
 ## Against v0.3.0, with all of this
 
+[A later entry](request-cost.md) has the present figures.
+
 Three alternating runs on an otherwise idle 32-core VM, with the stores on tmpfs. The first three workloads ran side by side, on 10 to 12 cores each, for 8 s or one burst.
 
 | | v0.3.0 | now | required |
@@ -92,5 +94,4 @@ So it holds 600 where v0.3.0 does not hold 150, in runs too short to count as su
 
 ## Not done
 
-- `DeriveRanges` goes directly. About 5% of the publishes of `studio` need it, and may pay a handshake.
 - A writer's reads of its base load nodes singly.
