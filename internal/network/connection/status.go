@@ -81,9 +81,12 @@ func (c *Connection) pollReplicas(ctx context.Context, timeout time.Duration) []
 // explainMissingStatus tells an absent leader from one that answers and that a majority follows. A new leader delays
 // the status until it has heard from the block servers, and commits meanwhile.
 func explainMissingStatus(answers []replicaAnswer) *protocol.Alert {
-	followerCounts := map[string]int{}
+	followerCounts, upCount := map[string]int{}, 0
 	for _, answer := range answers {
-		followerCounts[answer.status.GetLeader()]++
+		if answer.err == nil {
+			followerCounts[answer.status.GetLeader()]++
+			upCount++
+		}
 	}
 	for _, answer := range answers {
 		for _, node := range answer.status.GetNodes() {
@@ -97,10 +100,12 @@ func explainMissingStatus(answers []replicaAnswer) *protocol.Alert {
 			}
 		}
 	}
+	remedy := "bring up a majority of the catalog replicas, and check the network between them"
+	if 2*upCount > len(answers) {
+		remedy = "a majority of the catalog replicas is up: follow the other alerts, or check the replicas' network"
+	}
 	return &protocol.Alert{
-		Name:    "no_leader",
-		Message: "no catalog leader answered, so reads and commits are refused",
-		Remedy:  "bring up a majority of the catalog replicas, and check the network between them",
+		Name: "no_leader", Message: "no catalog leader answered, so reads and commits are refused", Remedy: remedy,
 	}
 }
 

@@ -31,3 +31,13 @@ func TestLeaderThatAMajorityFollowsIsNotReportedAbsent(t *testing.T) {
 		require.Equal(t, expected, combineAnswers(answers).Alerts[0].Name, leaders)
 	}
 }
+
+func TestRemedyStartsReplicasOnlyIfAMajorityIsNotUp(t *testing.T) {
+	up, down := replicaAnswer{status: &protocol.ClusterStatus{}}, replicaAnswer{err: errcode.Unreachable}
+	for _, answers := range [][]replicaAnswer{{up}, {up, up, down}} {
+		require.Contains(t, explainMissingStatus(answers).Remedy, "follow the other alerts")
+	}
+	for _, answers := range [][]replicaAnswer{{down}, {up, down}, {up, down, down}} {
+		require.Contains(t, explainMissingStatus(answers).Remedy, "bring up a majority")
+	}
+}
