@@ -94,16 +94,20 @@ Three alternating runs on a 32-core VM, which became faster by half during them,
 | `--aged` on hard disks, side by side on a busy VM, 60 s | 5.8; 6.0; 5.8 | 8.0; 8.1; 8.3 | 1.38; 1.35; 1.43 |
 | the same in virtual time, 40 s | 6.30; 6.58; 5.84 | 9.08; 9.37; 8.43 | 1.44; 1.42; 1.44 |
 
+**The peer's rows flatter cowstore.** The peer had the host's BBR and the usual scheduling policy, where cowstore selects Reno and `SCHED_BATCH`. With both, it was about a tenth faster on another VM. `bench/compare.sh` now
+sets the policy, and the runs have not been repeated.
+
 | measure | required; aim | state | what stands in the way |
 | --- | --- | --- | --- |
-| typical publish and read at full size, over the limit | 4; 2 times | 3.4 and 2.5, in one run | a lookup takes 15 ms and a commit 33, of which most is in the tunnels and in shared packets |
-| CPU time there | 30; 15 ms | 26 ms; **about 36 with direct transfers** | a block server spends about 450 µs on a request there, and about 200 when it is busy on one machine. It wakes three threads for each |
+| typical publish and read at full size, over the limit | 4; 2 times | 3.4 and 2.5, in one run | a lookup takes 15 ms and a commit 33, and in the run before, the replicas took only 7 and 9 of that |
+| CPU time there | 30; 15 ms | 26 ms; **an estimated 36 with direct transfers** | a block server spends about 450 µs on a request there, and about 200 when it is busy on one machine. By the runtime's design, an idle one wakes up to three threads for each |
 | 6 servers and 16 clients | 1; 2 times | equal within the noise, in bursts | the profile is flat. At 4 MiB, sockets, AES, copies and CRCs are three fifths of it |
 | aged files on hard disks | 1.4; 1.85 times | 1.44 in virtual time, **1.38** with processes | the reads' transfer takes 44% of the disks' time, and their seeks 16%. A hidden byte is freed only by copying its block |
-| `publish` and `mix` over the peer | 2; 3 times | 2.5 and 2.1 | the same flat profile |
-| `read` over the peer | 2; 3 times | **1.35** | it would need a third less CPU time. Sockets, the scheduler, AES, the page cache and the check of the content are two thirds of it |
+| `publish` and `mix` over the peer | 2; 3 times | 2.5 and 2.1, without those settings | the same flat profile |
+| `read` over the peer | 2; 3 times | **1.35** | it would need a third less CPU time. Sockets, the scheduler, AES, the page cache and the check of the content are over half of it |
 | `get` over the peer | 1; 2 times | **0.81** | TLS is 23% for AES and at least 4% for copies. This kernel has no TLS, and package tls cannot decrypt into the caller's buffer |
 | one client's `put` over 10 Gbit/s, in virtual time | 800 MB/s; the link | 998 to 1,006 on 120 disks, 837 to 853 on 72, **639 to 664 on 36** | 36 disks allow 812, with two seeks for each 4 MiB. Larger batches need more than a command's memory |
+| 100 servers and 3,000 clients, over v0.3.0 | 4 times; 80% of the rate with 6 and 16 | not measured again | `scripts/benchmark-quiet-clients.sh` needs a whole quiet VM |
 | `farm` | 0.9; 1 | 1.14, not measured again | |
 
 With 500 clients on 30 servers and 4 cores, goodput at 2 and 5 times the peak was 100% and 90%, 108% and 138%, and 119% and 123%, where 70% is required.
