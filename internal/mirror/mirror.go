@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -259,6 +260,9 @@ func (m *Mirror) runPhase(ctx context.Context, goal *protocol.MirrorPoint) (isDo
 		m.stepCount.Add(1)
 		return false, nil
 	}
+	if m.planned != nil {
+		state = m.planned.latestState
+	}
 	return false, m.recoverStep(ctx, state, err)
 }
 
@@ -307,6 +311,9 @@ func (m *Mirror) recoverStep(ctx context.Context, state *protocol.MirrorState, c
 	next := m.newPhase(state)
 	switch {
 	case failure == nil:
+		if isTargetError(cause) {
+			m.abandonTarget(ctx, state)
+		}
 		return cause
 	case proto.Equal(failure.view, state.Position.View):
 		next.Target, next.Snapshots, next.Position.View = state.Target, state.Snapshots, nil
@@ -325,6 +332,28 @@ func (m *Mirror) recoverStep(ctx context.Context, state *protocol.MirrorState, c
 	}
 	m.options.Logger.Info("the source can no longer show a revision", "revision", failure.view.Revision, "error", failure)
 	return m.commitOperations(ctx, nil, &protocol.MirrorUpdate{Generation: state.Generation, State: next})
+}
+
+// isTargetError reports whether a change in the source, such as a deletion, may end a step's err.
+func isTargetError(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.QuotaExceeded, errcode.NoSpace, errcode.LimitExceeded, errcode.Corrupt:
+		return true
+	}
+	return false
+}
+
+// abandonTarget makes the next attempt choose a later target. The staged contents remain. It ignores failures, after
+// which the step is repeated.
+func (m *Mirror) abandonTarget(ctx context.Context, state *protocol.MirrorState) {
+	update := &protocol.MirrorUpdate{Generation: state.Generation, State: m.newPhase(state)}
+	if m.commitOperations(ctx, nil, update) != nil {
+		return
+	}
+	snapshots, _ := m.source.listSnapshots(ctx, m.options.Path)
+	m.removePositions(ctx, slices.DeleteFunc(snapshots, func(snapshot *protocol.Snapshot) bool {
+		return snapshot.Id != state.Target.View.GetSnapshot() || !isPosition(snapshot.Name)
+	}))
 }
 
 // newPhase returns the successor of state, without a target.

@@ -152,7 +152,7 @@ func (p *publisher) replaceState(
 	update.Generation, update.State.Generation = p.state.Generation, p.drawIdentifier()
 	err := p.commitOperations(ctx, operations, update)
 	if err == nil {
-		p.state = update.State
+		p.state, p.latestState = update.State, update.State
 	}
 	return err
 }

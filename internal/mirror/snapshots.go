@@ -105,7 +105,8 @@ func (m *Mirror) compareSnapshots(
 			}
 		case ownNames[name]:
 			return survey, &ConflictError{original.Path, fmt.Sprintf(
-				"%q in the destination has a snapshot %q that the mirror did not create", original.Path, original.Name)}
+				"%q in the destination has a snapshot %q that the mirror did not create, and that only `cowstore snapshot rm` "+
+					"removes", original.Path, original.Name)}
 		case m.denialCounts[original.Id] < maxDenialCount:
 			survey.missing = append(survey.missing, described)
 		}

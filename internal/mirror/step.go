@@ -14,9 +14,11 @@ import (
 // step is the plan of one phase that has a target. Each worker computes its own, from the same views.
 type step struct {
 	*Mirror
-	phase  uint64
-	target *treeReader
-	pairs  []entryPair
+	phase uint64
+	// latestState is the row that the last run of the step began with, or that its publisher has committed since.
+	latestState *protocol.MirrorState
+	target      *treeReader
+	pairs       []entryPair
 	// livePaths has the path in the target of each snapshot that has the target's revision, by its ID in the source.
 	livePaths map[uint64]string
 	contents  *contentSet

@@ -164,6 +164,14 @@ func (m *Mirror) chooseTarget(
 ) (*protocol.MirrorPoint, error) {
 	// A first copy may take longer than the retention of a revision.
 	acceptsRevision := state.Position.View != nil && !state.RequiresSnapshot
+	if state.Position.View == nil && len(missing) > 0 {
+		// Entries of an unknown revision may be newer than any snapshot, as after a failback.
+		if err := m.checkEmpty(ctx); errors.Is(err, errcode.Conflict) {
+			missing = nil
+		} else if err != nil {
+			return nil, err
+		}
+	}
 	var candidates []*protocol.MirrorPoint
 	for _, snapshot := range missing {
 		point := newRevisionPoint(snapshot.Revision, snapshot.CreatedTime)

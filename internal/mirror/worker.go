@@ -40,6 +40,7 @@ func (s *step) runTasks(ctx context.Context, state *protocol.MirrorState, isOwn 
 		step: s, state: state, group: sched.NewGroup(s.scheduler, 0), changed: sched.NewSignal(),
 		running: map[uint32]*atomic.Int64{},
 	}
+	s.latestState = state
 	clear(s.knownFiles.files)
 	ctx, cancel := context.WithCancel(ctx)
 	if isOwn {
