@@ -22,3 +22,6 @@ another grant, which is the case that remains.
 | Proxies check each family with the catalog, and cache the verdict | Large reads go directly to 1,200 servers, which would each ask for themselves: up to one catalog request for each read |
 | The same, only for users who have ever lost a grant | A digest never expires, so in time that is most users, for ever |
 | Signed capabilities, as above | They remain the only complete remedy. Mounts of different users share directory entries through the proxies' cache, which would then have to sign too |
+
+**Its cost.** A server that is cut off between `user add` and the first grant keeps the user on that list, and cannot ask the catalog, so it refuses their reads until it is back. A test that paused a server just after
+a grant found this. Proxies relay only revocations, because they must not be able to widen access.

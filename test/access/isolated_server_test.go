@@ -2,6 +2,7 @@ package access_test
 
 import (
 	"errors"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"testing"
@@ -17,7 +18,10 @@ import (
 func TestBlockServerWithoutACatalogLearnsARevocationFromAProxy(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, newOptions())
-	revoked, other := addUser(t, cluster, "mira", "/show"), addUser(t, cluster, "noor", "/show")
+	// The other user is revocable too, but needs no grant, which the server might not learn before it is paused.
+	otherPath := filepath.Join(t.TempDir(), "noor.toml")
+	cluster.MustRun(t, "user", "add", "noor", "--admin", "--output", otherPath)
+	revoked, other := addUser(t, cluster, "mira", "/show"), openUser(t, otherPath)
 	revoked.runCommand(0, "put", writeLocalFile(t, 1), "/show/scene")
 	_, address, request := revoked.locateRoot("/show/scene")
 	require.NoError(t, revoked.getBlock(address, request))

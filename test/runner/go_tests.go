@@ -78,8 +78,12 @@ func (w *workspace) planPackage(stage goStage, directory string) job {
 		})
 		listed.cpuTime += linked.cpuTime
 		for _, shard := range divideTests(tests, policy.testsPerShard) {
+			slotCount := policy.slotCount
+			if slices.ContainsFunc(shard, openLoopTests.MatchString) {
+				slotCount = max(slotCount, minSlotCount)
+			}
 			listed.successors = append(listed.successors, job{
-				stage.name, describeShard(directory, shard), policy.rank, policy.slotCount,
+				stage.name, describeShard(directory, shard), policy.rank, slotCount,
 				func(ctx context.Context, slotCount int) outcome {
 					return w.runShard(ctx, stage, directory, program, shard, slotCount)
 				},

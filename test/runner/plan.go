@@ -28,6 +28,9 @@ type shardPolicy struct {
 	testsPerShard, slotCount, rank int
 }
 
+// openLoopTests offer a fixed rate and allow no failure, so a small machine runs nothing beside them.
+var openLoopTests = regexp.MustCompile(`UnderLoad|PercentFull|OfALoad|StaysWithinLimits`)
+
 func getShardPolicy(directory string) shardPolicy {
 	switch {
 	case directory == "./test/history":
