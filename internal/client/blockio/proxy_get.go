@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -37,7 +38,12 @@ func (d *download) requestFromProxy(call *retry.Call, tries *proxyTries) (conten
 	case client.scheduler.Now() < d.getDeadline() || errors.Is(err, errNoProxy):
 		return nil, d.ctx.Err()
 	}
-	return nil, d.describeTimeout(err, err.Error())
+	reason := err
+	if rpc.IsUnanswered(err) {
+		// The deadline has ended the last try, so a block server's error says more.
+		reason = cmp.Or(d.getLastError(), err)
+	}
+	return nil, d.describeTimeout(err, reason.Error())
 }
 
 func (d *download) tryProxy(call *retry.Call) (*buffer.Buffer, error) {
