@@ -45,10 +45,29 @@ run has about 7 keys, and each run grew a slice of its own.
 
 ## Not measured
 
-A mark of a billion references, and marking from hard disks. The largest run was 4.2 million references per pass.
+Marking from hard disks.
 
 A dirty family is always marked whole. When one family has more versions than the cache holds, the rest are fetched
 again in every cycle.
+
+## A full pass over a billion references
+
+`BenchmarkFullPass` has three catalog processes, 120 production workers and 6,000 commits a second on one otherwise idle 32-core VM. About 1.2 million versions have 1.0 billion distinct references. Files have 2,000 to 65,000 blocks with a
+Pareto distribution, and a tenth of the versions are patches in one family. The servers that the workers call generate the nodes and discard the results, so there is no disk, network or sweep.
+
+| run | plan | shards | half of the workers ended | 90% | the last | last over median | most nodes over median | commit p99, before and during |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 1, whose CPUs waited 128 s for their host | 1.3 s | 115 | 46.8 s | 47.9 s | 48.8 s | 1.04 | 1.14 | 16; 98 ms |
+| 2 | 1.6 s | 115 | 31.0 s | 32.1 s | 33.0 s | 1.07 | 1.14 | 10; 39 ms |
+| 3 | 1.6 s | 115 | 28.4 s | 29.5 s | 30.0 s | 1.06 | 1.08 | 9; 33 ms |
+
+No commit failed. The workers share one process and the replicas' cores, which evens out their times and slows the commits, so the nodes are the better measure of the plan. 1.5 is allowed.
+
+**The shards' size now follows the rounds.** It was the largest that the limits allow once there were more shards than hosts. 130 shards on 120 single-server hosts would then end at twice the median, by arithmetic. They now become 217
+smaller ones. The benchmark has one round, so only a unit test covers that.
+
+**What the plan cannot see.** It estimates a family by its first version, and a version at up to 131,072 references. Large files that are rewritten whole within one family, or that have millions of blocks, still make uneven shards.
+A second attempt does not help there. The plan of 300 million versions is one scan, by extrapolation 6 minutes.
 
 ## Servers that are down
 

@@ -76,4 +76,3 @@ With 3 million versions and 3,000 commits/s on a loaded machine, in one run each
 | 4 times etcd | [CPU time and rounds](clone-against-etcd.md) |
 | A replica that joins at the peak | The leader keeps 3 GiB of log meanwhile, which is about 20 minutes |
 | An hourly backup | An increment [reads the whole state and its chain](paced-background-work.md#incremental-backups), and pauses for half of the time: by extrapolation 25 to 40 minutes of a follower's core |
-| A full pass over a billion references | Not run |
