@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -37,6 +39,8 @@ type backlog struct {
 	limit *protocol.MirrorPoint
 	// now is the source's time.
 	now int64
+	// restoredEra is the source's era if a restore from a backup may have undone the position, and otherwise 0.
+	restoredEra uint64
 }
 
 // getQuietRevision returns the last revision at which the source is known to have been as at the position.
@@ -81,7 +85,11 @@ func (m *Mirror) readBacklog(ctx context.Context, state *protocol.MirrorState) (
 		}
 	}
 	end, err := m.source.readLogEnd(ctx, m.options.Path)
-	return backlog{firstTime: state.Position.Time, now: end.Time}, err
+	result = backlog{firstTime: state.Position.Time, now: end.Time}
+	if era := block.GetEra(end.Revision); state.Position.Revision != 0 && era != block.GetEra(state.Position.Revision) {
+		result.restoredEra = era
+	}
+	return result, err
 }
 
 // runIdlePhase begins a step if there is work. Without Follows, it reports whether the destination has all that the
@@ -98,6 +106,12 @@ func (m *Mirror) runIdlePhase(
 	changes, err := m.readBacklog(ctx, state)
 	if err := cmp.Or(err, group.Wait()); err != nil {
 		return false, err
+	}
+	// The destination may have the only copy of what the restore has undone. Overwrites covers no later restore.
+	if changes.restoredEra != 0 && (!m.options.Overwrites || changes.restoredEra != block.GetEra(goalRevision)) {
+		return false, &ConflictError{m.options.Path, fmt.Sprintf(
+			"the source was restored from a backup, so %q in the destination may have changes that the source has lost",
+			m.options.Path)}
 	}
 	m.currentTime.Store(cmp.Or(changes.firstTime, changes.now))
 	group.Go(func() error {
