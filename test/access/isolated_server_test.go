@@ -17,14 +17,20 @@ import (
 
 func TestBlockServerWithoutACatalogLearnsARevocationFromAProxy(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, newOptions())
-	// The other user is revocable too, but needs no grant, which the server might not learn before it is paused.
-	otherPath := filepath.Join(t.TempDir(), "noor.toml")
-	cluster.MustRun(t, "user", "add", "noor", "--admin", "--output", otherPath)
-	revoked, other := addUser(t, cluster, "mira", "/show"), openUser(t, otherPath)
+	options := newOptions()
+	// A second replica could give the server an older list of the users without grants than it has.
+	options.CatalogCount = 1
+	cluster := clustertest.Start(t, options)
+	revoked, other := addUser(t, cluster, "mira", "/show"), addUser(t, cluster, "noor", "/show")
 	revoked.runCommand(0, "put", writeLocalFile(t, 1), "/show/scene")
 	_, address, request := revoked.locateRoot("/show/scene")
 	require.NoError(t, revoked.getBlock(address, request))
+	// Once the server's list of users without grants has a later user, it no longer has the other one.
+	laterPath := filepath.Join(t.TempDir(), "later.toml")
+	cluster.MustRun(t, "user", "add", "later", "--output", laterPath)
+	later := openUser(t, laterPath)
+	require.Eventually(t, func() bool { return errors.Is(later.getBlock(address, request), errcode.PermissionDenied) },
+		clustertest.Timeout, pollInterval)
 	nodes := listNodes(t, cluster)
 	server := nodes[slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Address == address })]
 
