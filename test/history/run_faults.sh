@@ -9,6 +9,9 @@ restore_catalog() {
   local name backup; mkdir unchecked; cp "$record/settings.json" unchecked
   for name in w2 w3 w4; do record=unchecked start_client $name; done; sleep 5; sleep_randomly 3
   cut_power $catalogs; sleep 2; kill_processes w2 w3 w4; rm -rf cluster/c[0-9]*/data
+  for name in $(seq -f c%g $last_catalog); do # A restore refuses the name of a removed replica.
+    grep -qw $name <<< $catalogs || sed -i "/^\[\[members]]/{N;N;/name = .$name.\n/d}" cluster/authority.toml
+  done
   backup=$(printf '%s\n' backups/*.backup | tail -1)
   run_cli catalog restore $backup --dir cluster > restore.log 2>&1 || { echo "VIOLATION: restore of $backup failed"; cat restore.log; }
   start_nodes $catalogs
