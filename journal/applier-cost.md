@@ -44,7 +44,7 @@ A forced clone of one random file over another reads 3 rows that no cache has, a
 | --- | --- | --- |
 | The commands of a round prefetch their purges in parallel. One did, and the others skipped theirs | 8% of the applier was reading the disk for purges | profile before; no such reads in the top of the one after |
 | Counters in an array; requests decoded by the prefetch; keys published once a batch; a lease's closed set decoded once | 4 to 15% together | `BenchmarkCommit` and `BenchmarkStudioLog`, running at the same moment at a load average of 90. Not measured apart |
-| A batch's proposals are answered on another goroutine if the next batch waits | about a fifth of that goroutine's time | profile before. It was not timed alone |
+| A batch's proposals are answered on another goroutine if the next batch waits | about a fifth of that goroutine's time | profile before. With twice the requests in flight, the rate rose from about 29,000 to 35,000 |
 | Huge pages for the whole heap, by advising one large object at the start and freeing it | 3 to 6% of a lookup's CPU time; nothing visible for commits | see below |
 | A long scan lists 64 keys of a write buffer at a time | at most 3% | profile before. It was not timed alone |
 

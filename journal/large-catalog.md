@@ -54,13 +54,32 @@ go test ./test/scale -run '^$' -bench UniformCatalogLoad -benchtime 1x -timeout 
 
 One replica and its load shared a 32-core VM that ran nothing else. Forwarded lookups are sent as 8 proxies would send them, but without the proxies' own work.
 
-| three runs | goal | 22685e15, 1,024 in flight, 5 s |
-| --- | --- | --- |
-| commits/s, in two consecutive periods | 25,000 | 25,000, 32,300; 33,300, 24,800; 31,400, 26,000 |
-| forwarded lookups/s | 300,000 | 250,000; 252,000; 258,000 |
-| lookups/s from 16 clients of the library | | 159,000; 159,000; 164,000 |
-| µs of CPU time for a lookup, replica and load: forwarded; direct | | 46 and 34; 75 and 74 |
-| peak GiB; restart, s | 16; 10 | 2.9; 2.1 |
+| three runs, periods of 5 s | goal | 22685e15, 1,024 in flight | bf4670df, 2,048 in flight, after a warm-up |
+| --- | --- | --- | --- |
+| commits/s, in two consecutive periods | 25,000 | 25,000, 32,300; 33,300, 24,800; 31,400, 26,000 | 36,300, 35,400; 37,400, 34,800; 30,300, 32,200 |
+| purges/s in those | as many | not counted | 33,900, 28,200; 41,000, 40,000; 40,900, 18,900 |
+| forwarded lookups/s | 300,000 | 250,000; 252,000; 258,000 | **256,000; 261,000; 258,000** |
+| lookups/s from 16 clients of the library | | 159,000; 159,000; 164,000 | 155,000; 160,000; 159,000 |
+| µs of CPU time for a lookup, replica and load: forwarded; direct | | 46 and 34; 75 and 74 | 47 and 36; 76 and 74 |
+| peak GiB; restart, s | 16; 10 | 2.9; 2.1 | 3.6; 3.3 |
+
+Fifteen seconds of commits are no steady state for Pebble's compactions. **The lookups miss the goal. Wrong guess:** that the requests in flight bounded them. Twice as many changed nothing, and 11 cores stay idle,
+so something is serial. It was not found. Candidates are the one reader of each of the 8 connections, the read barrier's wake-ups, and the load's own recorder. Locks have 6% of the replica's samples.
+
+## Three replicas at 6,000 commits a second
+
+`BenchmarkCatalogGroup` at bf4670df, with 100 million versions and uniform popularity. All replicas shared one 32-core VM and its disk. The backup and the joining replica wrote to memory, in place of another machine's disk. One run each.
+
+| beside the commits | took | their p99, ms | control | ratio; 2 is allowed |
+| --- | --- | --- | --- | --- |
+| a joining replica | 100 s | 13.3 | 10.3 | 1.3 |
+| state checks after it, at 12 times the usual rate | 6 s of them. A whole pass takes hours by design | 13.3 | 10.3 | 1.3 |
+| the purge of 10 million files | **stopped after 15 s** and about 200,000. All would take 12 to 17 minutes | 12.4 | 9.3 | 1.3 |
+| a full backup of **12 million** versions | 55 s. So 100 million would take 8 minutes | 13.0 | 8.3 | 1.6 |
+| a commit of 10,000 files | 0.25 s | 19.2 | 9.3 | **2.1** |
+| evicting the tables from the page cache | 11 s | 183 | 9.3 | **20;** the slowest took 214 ms |
+
+No commit failed. The first 6 s after a start had a p99 of 220 to 270 ms. The likely cause is that each file's first read loads its index, which a background load would avoid.
 
 ## Scanning a snapshot in parallel
 
@@ -72,7 +91,7 @@ With 3 million versions and 3,000 commits/s on a loaded machine, in one run each
 | aim | obstacle |
 | --- | --- |
 | 1,000,000 lookups/s | That is 32 µs for both ends on 32 cores, and a forwarded one takes 80. Of the replica's 46, the row takes 11, the rest of the lookup 10, and the request's own path 25: a goroutine, eight wrappers, five locks and its allocations. One request for many lookups would leave about 22 |
-| 60,000 commits/s | [The applier](applier-cost.md#what-stands-in-the-way) takes 28 to 31 µs. With its client, a commit also takes 400 µs of CPU time, which allows 80,000 |
+| 60,000 commits/s | [The applier](applier-cost.md#what-stands-in-the-way) takes 26 to 35 µs. With its client, a commit also takes 400 µs of CPU time, which allows 80,000 |
 | 4 times etcd | [CPU time and rounds](clone-against-etcd.md) |
-| A replica that joins at the peak | The leader keeps 3 GiB of log meanwhile, which is about 20 minutes |
+| A replica that joins at the peak | 300 million versions would take 5 minutes. The leader keeps 3 GiB of log meanwhile, which is about 20 |
 | An hourly backup | An increment [reads the whole state and its chain](paced-background-work.md#incremental-backups), and pauses for half of the time: by extrapolation 25 to 40 minutes of a follower's core |

@@ -39,6 +39,7 @@ These are shares of the applier, which is a part of a commit's cost; the commit 
 **A later run showed 1.17 for both loads, and that was the benchmark's fault.** Each snapshot has an audit row, and one trim deletes one page of them. The leader repeats its trims, and the benchmark made one in each epoch.
 So its archive never caught up, and every purged change record became an audit row. A profile by load found it, after a first guess (the prefetch was off) had changed nothing. The benchmark now trims as the leader does, and prefetches.
 The directories' lists of snapshots now stay decoded, which by the profile gains under 1%.
+One run then gave 0.99, 1.05 and **1.08,** at a load average above 200.
 
 ## What a snapshot is charged
 
