@@ -9,6 +9,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/cputime"
@@ -39,6 +40,11 @@ type Replica struct {
 	images      *imageServer
 
 	reads, leaderReads readBarrier
+	// queryLock locks mutex for the requests that only read node, of which any number can be concurrent.
+	queryLock   queryLock
+	replicaList sharedReplicaList
+	// needsWitnesses is core.Engine.NeedsWitnesses as of the last flush.
+	needsWitnesses atomic.Bool
 
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Engine
@@ -61,6 +67,7 @@ func Open(options Options) (*Replica, error) {
 		leadership: newLeadership(0), isDiskFull: func() bool { return fulldisk.IsFull(options.FS, options.Directory) },
 		isSimulated: options.IsSimulated,
 	}
+	r.queryLock.engineMutex = &r.mutex
 	r.reads = readBarrier{replica: r, startRead: (*core.Engine).Read}
 	r.leaderReads = readBarrier{replica: r, startRead: (*core.Engine).ReadAsLeader}
 	r.environment = newEnvironment(options, r.executeInput, func(address string) {
@@ -182,28 +189,29 @@ func (r *Replica) flushNode() error {
 		time.AfterFunc(delay, func() { r.inputs.push(func() {}) })
 	}
 	r.isRunning = err == nil
+	r.needsWitnesses.Store(r.node.NeedsWitnesses())
 	r.setLeadership(r.node.GetServingTerm())
 	return err
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts. It needs no leader and performs no I/O.
 func (r *Replica) ReportStatus(status *protocol.ClusterStatus) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	r.node.ReportStatus(status)
 }
 
 // Statistics returns the replica's gauges and counters.
 func (r *Replica) Statistics() Statistics {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.Statistics()
 }
 
 // ListOtherVoters is core.Engine.ListOtherVoters.
 func (r *Replica) ListOtherVoters() []*protocol.CatalogReplica {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.ListOtherVoters()
 }
 
@@ -214,8 +222,8 @@ func (r *Replica) IsLearner(name string) bool {
 }
 
 func (r *Replica) getMembership() *consensuspb.Membership {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.GetMembership()
 }
 
@@ -235,7 +243,7 @@ func (r *Replica) ListPeerAddresses() (addresses []string) {
 
 // ListCommands is core.Engine.ListCommands.
 func (r *Replica) ListCommands(baseIndex uint64) ([][]byte, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.ListCommands(baseIndex, nil)
 }

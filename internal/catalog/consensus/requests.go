@@ -49,12 +49,6 @@ func (r *Replica) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.TrustCatalogDisk, r.trustDisk)
 }
 
-func (r *Replica) listReplicas(context.Context, *protocol.Empty) (*protocol.CatalogReplicaList, error) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.node.ListReplicas(), nil
-}
-
 func (r *Replica) addReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
 	if err := (Member{request.Name, request.Address}).validateDialable(); err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ func (r *Replica) ObserveHeartbeats(method *rpc.Descriptor, next rpc.Handler) rp
 	}
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		var request protocol.ServerHeartbeatRequest
-		if r.Statistics().NeedsWitnesses && proto.Unmarshal(body, &request) == nil {
+		if r.needsWitnesses.Load() && proto.Unmarshal(body, &request) == nil {
 			server := core.BlockServer{Name: request.Registration.GetName(), Address: request.Registration.GetAddress()}
 			r.inputs.push(func() { r.node.ObserveBlockServer(server) })
 		}
@@ -75,8 +75,8 @@ func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
 		})
 	}
 	calls.Wait()
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.ListCommands(baseIndex, state.EncodeNoOp(), slices.Concat(starts...)...)
 }
 
@@ -85,8 +85,8 @@ func (r *Replica) ListWitnesses() []*consensuspb.Witness { return r.getMembershi
 
 // ListRemovedIDs is core.Engine.ListRemovedIDs.
 func (r *Replica) ListRemovedIDs() []uint32 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	r.queryLock.Lock()
+	defer r.queryLock.Unlock()
 	return r.node.ListRemovedIDs()
 }
 

@@ -15,9 +15,7 @@ import (
 
 // Statistics holds a replica's gauges, and its counters since the process started.
 type Statistics struct {
-	IsLeader, IsRecovering bool
-	// NeedsWitnesses is true while the replica has a use for ObserveBlockServer.
-	NeedsWitnesses                                bool
+	IsLeader, IsRecovering                        bool
 	Term, CommitIndex, AppliedIndex, DurableIndex uint64
 	// LogEntryCount is the number of durable entries in memory.
 	LogEntryCount uint64
@@ -37,12 +35,14 @@ type Statistics struct {
 func (n *Engine) Statistics() Statistics {
 	s := n.statistics
 	s.IsLeader, s.IsRecovering = n.election.isLeader(), n.recovery != nil
-	s.NeedsWitnesses = s.IsRecovering || n.eraCheck.isPending()
 	s.Term, s.CommitIndex = n.state.Term, n.state.Commit
 	s.AppliedIndex, s.DurableIndex = n.storage.applied.index, n.storage.getEnd().index
 	s.LogEntryCount = s.DurableIndex - n.storage.getBaseIndex()
 	return s
 }
+
+// NeedsWitnesses reports whether the replica has a use for ObserveBlockServer.
+func (n *Engine) NeedsWitnesses() bool { return n.recovery != nil || n.eraCheck.isPending() }
 
 // statusReporter derives the state of each member from the health reports.
 type statusReporter struct {

@@ -3,6 +3,8 @@ package core
 import (
 	"fmt"
 	"math"
+	"slices"
+	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,8 +41,16 @@ type storage struct {
 	// applied is in the log, or directly precedes it.
 	applied    position
 	membership *consensuspb.Membership
+	// changes has the log's membership changes in index order, so that finding a membership reads no entry.
+	changes []membershipEntry
 	// needsReset is true while the log on disk has entries that loadStorage discarded.
 	needsReset bool
+}
+
+// membershipEntry is a decoded entry of type EntryConfChange.
+type membershipEntry struct {
+	index      uint64
+	membership *consensuspb.Membership
 }
 
 // InitializeStorage prepares an empty log for self, a founding member. membership.Index must follow the index that
@@ -133,11 +143,39 @@ func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
 }
 
 func (s *storage) resetEntries(base position) {
-	s.MemoryStorage, s.needsReset = raft.NewMemoryStorage(), false
+	s.MemoryStorage, s.changes, s.needsReset = raft.NewMemoryStorage(), nil, false
 	assertNoError(s.ApplySnapshot(base.buildSnapshot(nil)))
 }
 
-func (s *storage) appendEntries(entries []*raftpb.Entry) { assertNoError(s.Append(entries)) }
+// appendEntries replaces the log from the index of entries[0] on. It ignores the entries that have been compacted.
+func (s *storage) appendEntries(entries []*raftpb.Entry) {
+	baseIndex := s.getBaseIndex()
+	for len(entries) > 0 && entries[0].GetIndex() <= baseIndex {
+		entries = entries[1:]
+	}
+	if len(entries) == 0 {
+		return
+	}
+	assertNoError(s.Append(entries))
+	s.changes = s.changes[:s.countChanges(entries[0].GetIndex()-1)]
+	for _, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, membership := decodeMembershipChange(entry)
+			s.changes = append(s.changes, membershipEntry{entry.GetIndex(), membership})
+		}
+	}
+}
+
+// compactEntries discards the entries up to and including lastIndex.
+func (s *storage) compactEntries(lastIndex uint64) {
+	assertNoError(s.Compact(lastIndex))
+	s.changes = slices.Delete(s.changes, 0, s.countChanges(lastIndex))
+}
+
+// countChanges returns the number of membership changes in the log up to and including lastIndex.
+func (s *storage) countChanges(lastIndex uint64) int {
+	return sort.Search(len(s.changes), func(offset int) bool { return s.changes[offset].index > lastIndex })
+}
 
 // getBaseIndex returns the index that precedes the first entry.
 func (s *storage) getBaseIndex() uint64 {
@@ -172,13 +210,20 @@ func (s *storage) getEntries(baseIndex, lastIndex uint64) []*raftpb.Entry {
 
 // getCommittedMembership includes the changes that are not applied yet, of which a crash can leave any number.
 func (s *storage) getCommittedMembership() *consensuspb.Membership {
-	_, membership := splitEntries(s.getEntries(s.applied.index, s.state.Commit), s.membership)
-	return membership
+	return s.findMembership(s.state.Commit)
 }
 
 func (s *storage) getLastMembership() *consensuspb.Membership {
-	_, membership := splitEntries(s.getEntries(s.applied.index, s.getEnd().index), s.membership)
-	return membership
+	return s.findMembership(math.MaxUint64)
+}
+
+// findMembership returns the membership after the entry at lastIndex, or the applied one if that is later. The caller
+// must not modify it.
+func (s *storage) findMembership(lastIndex uint64) *consensuspb.Membership {
+	if count := s.countChanges(lastIndex); count > 0 && s.changes[count-1].index > s.applied.index {
+		return s.changes[count-1].membership
+	}
+	return s.membership
 }
 
 // mayHaveMember reports whether the committed membership, or the last one in the log, lists name.

@@ -83,7 +83,7 @@ func (t *truncation) truncateLog() {
 	retainedIndex := min(t.findRetainedIndex(), t.findLaggingIndex())
 	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0].index <= retainedIndex {
 		if index := t.checkpoints[0].index; index > t.engine.storage.getBaseIndex() {
-			assertNoError(t.engine.storage.Compact(index))
+			t.engine.storage.compactEntries(index)
 		}
 		t.checkpoints = t.checkpoints[1:]
 	}

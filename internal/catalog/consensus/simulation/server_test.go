@@ -106,7 +106,7 @@ func (p *process) CallWitness(
 
 // receiveHeartbeat is the heartbeat of a block server that looks for the leader.
 func (p *process) receiveHeartbeat() {
-	if w := p.replica.world; p.node.Statistics().NeedsWitnesses && w.drawEvent(0.2) {
+	if w := p.replica.world; p.node.NeedsWitnesses() && w.drawEvent(0.2) {
 		if s := pickValue(w, w.servers...); s.witness != nil {
 			p.node.ObserveBlockServer(s.BlockServer)
 		}
