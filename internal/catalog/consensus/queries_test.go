@@ -44,14 +44,15 @@ func countQueryLocks(r *testReplica) *countingLocker {
 func runBlockedQueries(t *testing.T, r *testReplica, query func()) (waiterCount, lockCount int64) {
 	counter := countQueryLocks(r)
 	var queries sync.WaitGroup
-	counter.Locker.Lock()
+	engineMutex := counter.Locker
+	engineMutex.Lock()
 	for range concurrentQueryCount {
 		queries.Go(func() { runQuery(query) })
 	}
 	areAllBlocked := func() bool { return countBlockedQueries() == concurrentQueryCount }
 	assert.Eventually(t, areAllBlocked, testTimeout, time.Millisecond)
 	waiterCount = counter.lockCount.Load()
-	counter.Locker.Unlock()
+	engineMutex.Unlock()
 	queries.Wait()
 	return waiterCount, counter.lockCount.Load()
 }
