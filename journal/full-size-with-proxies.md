@@ -214,3 +214,70 @@ its 227 s while `status` was healthy. The verification on the block servers had 
 **The fifth question,** written before run 5: the garbage was a backlog of purges, whose rate the Raft round trip had bounded. With that fixed, do the limits hold for ten minutes with bounded space, and through the whole schedule?
 What do 10,000 followers cost, what does an idle leader use, is every version intact after the power loss, and where do direct transfers settle? Run 4 omitted these, and the rack cut. All load hosts have 4 cores, and
 every second one runs its processes with `GOMAXPROCS=1`. Replacing the starved load hosts beforehand was rejected: the worst one of run 4 was not among the six worst of its first 25 s.
+
+## Run 5, on e182e1ac
+
+One run of the whole schedule, 562 core-hours on 848 cores. These hosts were slower: the least round trip was 3 ms, and the same load took 14% more of the proxies' hosts. The block servers and half of the load processes had `GOMAXPROCS=1`.
+No run separates those causes from the code's changes, so a regression since run 4 is not excluded.
+
+**The answer:** space is bounded: the stores held 419 to 447 GB through ten minutes and 28 cycles, and at most 505 GB later. **The reads' limit was missed in every phase, and three things collapsed:** the loss of a quarter of the proxies,
+the start of 10,000 followers, and the catalog after the power loss.
+
+| phase | publish p50; p99 | read p50; p99 | failed | publish p99 under 500 ms again after |
+| --- | --- | --- | --- | --- |
+| all clients start | 93 ms; 3.3 s | 36 ms; 3.2 s | 0 | |
+| target, 600 s | 86; 340 ms | 31; **150 ms,** and 120 on the median load host | 0 of 27.7 million | |
+| leader killed | 82 ms; 1.7 s | 31; 730 ms | 0 | 5 s, and then about 500 ms |
+| leader paused | 79 ms; 3.6 s | 31 ms; 1.1 s | 0 | **8 s** |
+| a quarter of the proxies killed for 30 s | 120 ms; 24 s | 49 ms; 24 s | **1.7%** | |
+| rack cut for 30 s | 83; 450 ms | 31; 190 ms | **0.2%** | |
+| 2,770 merged commits a second, whose p99 was **520 ms** | 89; 270 ms | 33; **140 ms** | 0 | |
+| 64 large commits: 5.1 a second, none failed, overtaken by 1 s | 90; 330 ms | 33; **160 ms** | 0 | |
+| 3,000 strict writers, at 918 a second | 76; 310 ms | 29; **150 ms** | 0 | |
+| 10,000 followers start | 920 ms; 32 s | 110 ms; 2.8 s | **75%** | |
+| four times the load: 7,623 publishes and 40,594 reads a second were timely | 150 ms; 18 s | 63 ms; 21 s | 66% | 7 s after its end |
+| power loss | | | **all** | **never** |
+
+| target, ms | limit | typical | slowest 1% |
+| --- | --- | --- | --- |
+| publish | 22 | **86** | 518 |
+| lookup; tree walk; put; commit | 6; 4; 5; 7 | 20; 8; 18; 36 | 125; 75; 135; 114 |
+| read | 10 | **31** | 253 |
+| lookup; tree walk and data | 6; 4 | 17; 11 | 124; 98 |
+
+The limit is that of a round trip of 2 ms, as before, so it is too low for this run.
+
+| target, cores | in cowstore | in the tunnel and the kernel | waiting for disks | stolen | idle |
+| --- | --- | --- | --- | --- | --- |
+| block servers, 360 | 59 | 88 | 16 | 19 | 178 |
+| proxies, 192 | 39 | 69 | 0 | 12 | 71 |
+| replicas, 40 | 14 | 6 | 1 | 1 | 18 |
+| clients, 256 | 45 | 47 | 0 | 18 | 147 |
+
+That is 26 ms in our processes for each publish with its reads. Load processes with one thread used 19% less CPU time than those with two, at the same p99 in a sample of 50 s.
+
+### Why the last ones were last
+
+1. **The proxies' hosts had no reserve.** A host's serial tunnel ends at about 2.05 busy cores. They averaged 1.70 at the target, against 1.49 in run 4, and the 48 survivors of the fault sat at 2.04. So that fault was an overload,
+   and every backlog drained slowly. This time the tail was common to all load hosts.
+2. **GC adds to it.** In the third of the 5 s intervals without marks, the reads' p99 was 114 ms, and in the other two thirds 184 and 134.
+3. **The followers never started.** Their first `ListChanges` calls took the replicas from 14 to 27 cores at 1,900 calls a second, and leadership moved twice ([followers-1](bugs/bug-followers-1-mass-start-stalls-catalog.md)). The collapse lasted through both ramps, which so measured nothing.
+4. **After the power loss, status requests starved one replica,** whose answer the others needed ([power-1](bugs/bug-power-1-status-requests-starve-election.md)). Two restarts did not help, not even with the clients cut off, since the block servers' requests sufficed.
+   With the fix on that replica alone, and the clients gone, the same cluster had a leader 5 s later.
+
+**Idle,** from 60 s after the load, with 10,176 leases of 30 s and an epoch every 2 s: the leader used **0.9 to 1.2 cores,** a follower about 0.45, all block servers 6 to 11, and all proxies 2.4 to 6. Purges and GC cycles had not ended.
+
+**Checks.** After that recovery the 64 fill files were intact, and the block servers verified the indexes and one copy of the data of all 1,780,990 versions in 30 s, without damage. 60 of the 64 load hosts reported, with no wrong answer; their processes had to be interrupted.
+**The four histories were not checked:** their hosts' step timed out during the outage, and by mistake it was not repeated before the cluster was given back. The direct transfers fell into the outage.
+
+## What stands in the way
+
+| obstacle | measurement |
+| --- | --- |
+| The proxies' hosts, through whose tunnels each read's 64 KiB passes twice | they end at 9,100 publishes a second in run 4, and at 7,900 in run 5; 64 of them leave no reserve for losing 16 on slow hosts |
+| Load hosts that other tenants starve | one of them caused half of run 4's slow reads |
+| GC's marks and sweeps | 20 to 70 ms of the reads' p99 |
+| A lookup takes 2.5 times its limit, and a commit 5 times | 15 and 33 ms, of which the replica has about 8 each |
+| A mass start of followers | followers-1 |
+
+For the next run: use about 90 proxies, put the followers after the ramps, and repeat the power loss under load.

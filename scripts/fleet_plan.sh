@@ -17,7 +17,7 @@ user_count=2
 # The stores have room for three processes' files and their garbage.
 process_count=3
 clients_per_process=53
-threads_per_process=2
+threads_per_process=1
 publish_rate=94
 max_rate_percent=400
 studio_file_size=256MiB
@@ -25,8 +25,8 @@ fill_file_size=64MiB
 # A phase is "NAME SECONDS PERCENT". fleet_schedule.sh says which names cause a fault.
 # The overload and the power loss come late, because their garbage can fill the stores.
 schedule=("cold-start 60 100" "target 600 100" "leader-killed 60 100" "leader-paused 60 100" "proxies-killed 60 100"
-  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100" "followers 30 100"
-  "ramp-150 20 150" "ramp-200 20 200" "idle 130 0" "warm-up 10 100"
+  "rack-cut 65 100" "merged-commits 30 100" "large-commits 35 100" "strict-writers 40 100"
+  "ramp-150 20 150" "ramp-200 20 200" "after-ramp 20 100" "followers 30 100" "idle 130 0" "warm-up 10 100"
   "overload 60 400" "after-overload 30 100" "power-loss 80 100"
   "direct-start 70 100" "direct 40 100")
 # This direct_transfer_size holds from the phase direct-start on, so that all file data bypasses the proxies.

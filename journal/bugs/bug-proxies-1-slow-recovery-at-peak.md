@@ -11,3 +11,5 @@ After four times the load, reads needed 12 s and publishes 22 s; after a power l
 [At full size](../full-size-with-proxies.md#run-3-on-d9139906) the limits then held 17 s after an overload, and publishes recovered 8 s after the leader's death.
 
 [Most of that was the benchmark's own wait](../recovery-times.md). In the fourth run a paused leader and lost proxies took 4 s, and an overload 11. After the kill, publishes needed 3 s, and one starved load host kept the reads' p99 above its limit.
+
+[The fifth run](../full-size-with-proxies.md#run-5-on-e182e1ac) had slower hosts. The reads' p99 was 150 ms, and 48 proxies could not carry the load, so 1.7% of the operations failed while 16 were down.
