@@ -107,7 +107,7 @@ sets the policy, and the runs have not been repeated.
 | `read` over the peer | 2; 3 times | **1.35** | it would need a third less CPU time. Sockets, the scheduler, AES, the page cache and the check of the content are over half of it |
 | `get` over the peer | 1; 2 times | **0.81** | TLS is 23% for AES and at least 4% for copies. This kernel has no TLS, and package tls cannot decrypt into the caller's buffer |
 | one client's `put` over 10 Gbit/s, in virtual time | 800 MB/s; the link | 998 to 1,006 on 120 disks, 837 to 853 on 72, **639 to 664 on 36** | 36 disks allow 812, with two seeks for each 4 MiB. Larger batches need more than a command's memory |
-| 100 servers and 3,000 clients, over v0.3.0 | 4 times; 80% of the rate with 6 and 16 | not measured again | `scripts/benchmark-quiet-clients.sh` needs a whole quiet VM |
+| 100 servers and 3,000 clients, over v0.3.0 | 4 times; 80% of the rate with 6 and 16 | **not shown:** on a quiet 32-core VM both versions held 960/s, the highest rate offered, in two of three alternating runs of 10 s steps | `scripts/benchmark-quiet-clients.sh 120 240 600 960`. v0.4.0 used 0.70 of the CPU time. The earlier collapse of v0.3.0 at 150/s was on a loaded machine |
 | `farm` | 0.9; 1 | 1.14, not measured again | |
 
 With 500 clients on 30 servers and 4 cores, goodput at 2 and 5 times the peak was 100% and 90%, 108% and 138%, and 119% and 123%, where 70% is required.

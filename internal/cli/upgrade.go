@@ -76,9 +76,13 @@ func getUpgradeStatus(ctx context.Context, cluster *connection.Connection) (*pro
 }
 
 func (a *application) finalizeUpgrade(ctx context.Context, cluster *connection.Connection, ignoresClients bool) error {
-	_, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
+	status, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
 		return ignoresClients || !isWaitingForRenewals(status)
 	})
+	if err == nil && !ignoresClients && status.Level < status.SupportedLevel {
+		// The leader's own check comes later, when the lease that has ended the wait may be gone.
+		err = upgrade.CheckPrograms(status)
+	}
 	if err != nil {
 		return err
 	}
@@ -87,7 +91,7 @@ func (a *application) finalizeUpgrade(ctx context.Context, cluster *connection.C
 		return err
 	}
 	// A node that does not answer stores the level when it returns.
-	status, err := a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
+	status, err = a.waitForUpgradeStatus(ctx, cluster, func(status *protocol.UpgradeStatus) bool {
 		return !slices.ContainsFunc(status.Nodes, func(node *protocol.ProgramStatus) bool {
 			return node.SupportedLevel >= status.Level && node.Level < status.Level
 		})
@@ -102,13 +106,13 @@ func (a *application) finalizeUpgrade(ctx context.Context, cluster *connection.C
 	return a.printMessage(newUpgradeReport(status), "The cluster is at feature level %d.", status.Level)
 }
 
-// isWaitingForRenewals reports whether only clients of an unknown release prevent finalizing.
+// isWaitingForRenewals reports whether a client's release is unknown, and no program is known to prevent finalizing. A
+// node that does not answer may be starting, so it does not end the wait.
 func isWaitingForRenewals(status *protocol.UpgradeStatus) bool {
 	blocking := listBlockingPrograms(status)
-	return status.Level < status.SupportedLevel && len(blocking) > 0 &&
-		!slices.ContainsFunc(blocking, func(program *protocol.ProgramStatus) bool {
-			return program.Lease == 0 || program.Release != ""
-		})
+	return status.Level < status.SupportedLevel &&
+		slices.ContainsFunc(blocking, func(program *protocol.ProgramStatus) bool { return program.Lease != 0 }) &&
+		!slices.ContainsFunc(blocking, func(program *protocol.ProgramStatus) bool { return program.Release != "" })
 }
 
 func listBlockingPrograms(status *protocol.UpgradeStatus) []*protocol.ProgramStatus {
