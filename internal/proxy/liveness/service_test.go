@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -201,7 +202,10 @@ func TestLateSummaryDoesNotLetARemovalGiveUpLastCopies(t *testing.T) {
 		}
 		setLinks(func(string) bool { return false })
 		time.Sleep(5 * time.Second)
+		// A ping of this virtual instant would count as sent at the time of the request, although it preceded the stop.
+		synctest.Wait()
 		setLinks(func(name string) bool { return strings.HasPrefix(name, "server-") })
+		time.Sleep(time.Nanosecond)
 		admin := c.NewCatalogClient(c.NewCaller(rpc.Peer{Name: "admin", Role: rpc.RoleAdmin}), time.Minute)
 		_, err := catalogclient.Call(c.t.Context(), admin, protocol.SetServerState,
 			&protocol.SetServerStateRequest{Name: "server-0", State: protocol.ServerState_SERVER_STATE_REMOVED})
